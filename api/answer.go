@@ -44,8 +44,9 @@ type Answer struct {
 	SilentShare    float64 `json:"silent_share,omitempty" doc:"In history: the share of the selected bins in which a station or source was silent. In the archive: at most this share of the cell-seconds had one. Absent if none."`
 	WithoutHeading int64   `json:"without_heading,omitempty" doc:"When ok, empty or withheld, for a query with a direction: the exact number of saved readings in its area and window that pass its other filters, and state no heading. Absent if none. It is -1 where the number is not known or not told: in history that was recorded without it, if it is below min_count, and in a withheld answer."`
 	WithoutClass   int64   `json:"without_class,omitempty" doc:"Likewise, for a query whose classes leave out other: those of the class other, which is that of a reading that states none, unless their speed or a stated heading rules them out."`
+	WithoutTag     int64   `json:"without_tag,omitempty" doc:"In place of without_class, for a query with tags: those that it leaves out only because they state no tag, or no class where it needs one."`
 
-	Doubt []string `json:"doubt,omitempty" enum:"unobserved,refused,silent,without_heading,without_class,mixed" doc:"When ok, empty or withheld: why these readings may not be those of the road. The figures are true of the saved readings, but no verdict, rank or end of an alert rests on them. Absent if there is no doubt."`
+	Doubt []string `json:"doubt,omitempty" enum:"unobserved,refused,silent,without_heading,without_class,without_tag,mixed" doc:"When ok, empty or withheld: why these readings may not be those of the road. The figures are true of the saved readings, but no verdict, rank or end of an alert rests on them. Absent if there is no doubt."`
 
 	CutoffMS int64 `json:"cutoff_ms,omitempty" doc:"When ok, empty or withheld: it counts each saved reading of its area and window whose counted_from_ms is at most this, and no other."`
 	Final    bool  `json:"final,omitempty" doc:"When ok, empty or withheld: no late reading can add to it, since its cut-off is late_s past its seal."`

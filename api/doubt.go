@@ -9,10 +9,11 @@ const (
 	DoubtSilent         = "silent"          // a station or a source was out of touch
 	DoubtWithoutHeading = "without_heading" // readings state no heading, and the query has a direction
 	DoubtWithoutClass   = "without_class"   // readings state no class, and the query has classes
+	DoubtWithoutTag     = "without_tag"     // readings state no tag, or no class, and the query has tags
 	DoubtMixed          = "mixed"           // the query has MixedWith, or most of a segment's readings are close calls; only a gateway knows that, and adds it to what FindDoubt gives
 )
 
-// NotKnown is the value of WithoutHeading or WithoutClass where the answer cannot give the count.
+// NotKnown is the value of WithoutHeading, WithoutClass or WithoutTag where the answer cannot give the count.
 const NotKnown = -1
 
 // The least Observed that leaves no doubt.
@@ -51,13 +52,16 @@ func (a *Answer) FindDoubt(leastObserved float64) (reasons []string) {
 	if ofOneWindow := a.SilentShare == 0; a.SilentStations > 0 && (none || ofOneWindow || a.SilentShare > mostSilent) {
 		reasons = append(reasons, DoubtSilent)
 	}
-	unjudged := float64(max(a.WithoutHeading, 0) + max(a.WithoutClass, 0))
+	unjudged := float64(max(a.WithoutHeading, 0) + max(a.WithoutClass, 0) + max(a.WithoutTag, 0))
 	if none || unjudged/(unjudged+float64(a.Count)) > mostLeftOut {
 		if a.WithoutHeading > 0 || none && a.WithoutHeading == NotKnown {
 			reasons = append(reasons, DoubtWithoutHeading)
 		}
 		if a.WithoutClass > 0 || none && a.WithoutClass == NotKnown {
 			reasons = append(reasons, DoubtWithoutClass)
+		}
+		if a.WithoutTag > 0 || none && a.WithoutTag == NotKnown {
+			reasons = append(reasons, DoubtWithoutTag)
 		}
 	}
 	return reasons
@@ -82,6 +86,8 @@ func DoubtText(reason string) string {
 		return "readings state no heading"
 	case DoubtWithoutClass:
 		return "readings state no class"
+	case DoubtWithoutTag:
+		return "readings state no tag"
 	case DoubtMixed:
 		return "another road's readings are mixed in"
 	}

@@ -75,11 +75,12 @@ type Query struct {
 	BackfillFromMS int64 `json:"backfill_from_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"Its history is made from the archive, back to the bin that has this time."`
 }
 
-// Measures are the parts of a query that choose vehicles by their heading and class, weigh their readings, and ask for shares.
+// Measures are the parts of a query that choose vehicles by their heading, class and tag, weigh their readings, and ask for shares.
 type Measures struct {
 	HeadingDeg    []int     `json:"heading_deg,omitzero" minItems:"2" maxItems:"2" doc:"Two whole degrees from 0 to 359. Only readings whose heading runs clockwise from the first to the second, both included, are counted: [315, 45] is northbound."`
 	Direction     string    `json:"direction,omitempty" enum:"along,against" doc:"For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted."`
 	Classes       []string  `json:"classes,omitzero" minItems:"1" maxItems:"32" enum:"other,car,truck,bus,tram,motorcycle,bicycle" doc:"Only readings of these classes are counted."`
+	Tags          []string  `json:"tags,omitzero" minItems:"1" maxItems:"256" doc:"Only readings with one of these tags are counted. A tag is 1 to 12 characters of a-z, 0-9, '-', '_', '.' and ':', and capitals stand for small letters."`
 	Weight        string    `json:"weight,omitempty" enum:"time,distance" doc:"By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees, if all vehicles report equally often."`
 	ThresholdsMPS []float64 `json:"thresholds_mps,omitempty" maxItems:"128" doc:"Speeds from 0 to 163.8. Each answer gives the share above each."`
 }

@@ -219,6 +219,9 @@ func (s *scanner) readLacks(a *api.Answer) {
 	if s.has(`,"without_class":`) {
 		a.WithoutClass = int64(s.integer())
 	}
+	if s.has(`,"without_tag":`) {
+		a.WithoutTag = int64(s.integer())
+	}
 	for more := s.has(`,"doubt":["`); more; {
 		a.Doubt = append(a.Doubt, string(s.name()))
 		if more = s.has(`","`); !more {

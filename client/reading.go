@@ -12,7 +12,7 @@ import (
 
 type (
 	// A Reading is one vehicle's position and speed, in the integers in which it is saved: Vehicle (uint64), Time (Unix milliseconds),
-	// Position, Speed and Attributes. NewReading makes one from everyday units.
+	// Position, Speed, Attributes and Tag. NewReading makes one from everyday units.
 	Reading = reading.Reading
 	// A Position is a longitude (X) and a latitude (Y) in units of 1e-7 degrees.
 	Position = grid.Point
@@ -20,6 +20,8 @@ type (
 	Speed = reading.Speed
 	// Attributes are a reading's heading and class. The zero value has neither. NewAttributes makes others.
 	Attributes = reading.Attributes
+	// A Tag is the sender's own name for a reading's route, fleet or supplier, as a number. The zero value is none. NewTag makes others.
+	Tag = reading.Tag
 	// A ReadingStatus is what became of a reading. With SendOptions.ReportGrace, a reading that was saved after its second's seal has none of the
 	// statuses below: its Plain method gives Saved, and its Age method by how many seconds it was delayed. See also [Sender.CountedFrom].
 	ReadingStatus = reading.Status
@@ -64,3 +66,6 @@ func NewAttributes(headingDeg float64, class string) (Attributes, error) {
 	}
 	return reading.AttributesOf(heading, number), nil
 }
+
+// NewTag returns the tag of a name of up to 12 characters of a-z, 0-9, '-', '_', '.' and ':'. Capitals stand for small letters.
+func NewTag(name string) (Tag, error) { return reading.ParseTag(name) }

@@ -250,6 +250,7 @@ components:
               - silent
               - without_heading
               - without_class
+              - without_tag
               - mixed
             type: string
           type:
@@ -418,6 +419,12 @@ components:
             - "null"
         without_heading:
           description: "When ok, empty or withheld, for a query with a direction: the exact number of saved readings in its area and window that pass its other filters, and state no heading. Absent if none. It is -1 where the number is not known or not told: in history that was recorded without it, if it is below min_count, and in a withheld answer."
+          format: int64
+          type:
+            - integer
+            - "null"
+        without_tag:
+          description: "In place of without_class, for a query with tags: those that it leaves out only because they state no tag, or no class where it needs one."
           format: int64
           type:
             - integer
@@ -1248,6 +1255,15 @@ components:
           maximum: 3600
           minimum: 1
           type: integer
+        tags:
+          description: Only readings with one of these tags are counted. A tag is 1 to 12 characters of a-z, 0-9, '-', '_', '.' and ':', and capitals stand for small letters.
+          items:
+            type: string
+          maxItems: 256
+          minItems: 1
+          type:
+            - array
+            - "null"
         thresholds_mps:
           description: Speeds from 0 to 163.8. Each answer gives the share above each.
           items:
@@ -1672,6 +1688,15 @@ components:
           description: The gateway could reach no leading coordinator, so the query may have been deleted since.
           type:
             - boolean
+            - "null"
+        tags:
+          description: Only readings with one of these tags are counted. A tag is 1 to 12 characters of a-z, 0-9, '-', '_', '.' and ':', and capitals stand for small letters.
+          items:
+            type: string
+          maxItems: 256
+          minItems: 1
+          type:
+            - array
             - "null"
         thresholds_mps:
           description: Speeds from 0 to 163.8. Each answer gives the share above each.
@@ -3428,6 +3453,15 @@ components:
           maximum: 3600
           minimum: 1
           type: integer
+        tags:
+          description: Only readings with one of these tags are counted. A tag is 1 to 12 characters of a-z, 0-9, '-', '_', '.' and ':', and capitals stand for small letters.
+          items:
+            type: string
+          maxItems: 256
+          minItems: 1
+          type:
+            - array
+            - "null"
         thresholds_mps:
           description: Speeds from 0 to 163.8. Each answer gives the share above each.
           items:
@@ -3639,6 +3673,15 @@ components:
           maximum: 3600
           minimum: 1
           type: integer
+        tags:
+          description: Only readings with one of these tags are counted. A tag is 1 to 12 characters of a-z, 0-9, '-', '_', '.' and ':', and capitals stand for small letters.
+          items:
+            type: string
+          maxItems: 256
+          minItems: 1
+          type:
+            - array
+            - "null"
         thresholds_mps:
           description: Speeds from 0 to 163.8. Each answer gives the share above each.
           items:
@@ -3796,6 +3839,15 @@ components:
           minimum: 1
           type:
             - integer
+            - "null"
+        tags:
+          description: Only readings with one of these tags are counted. A tag is 1 to 12 characters of a-z, 0-9, '-', '_', '.' and ':', and capitals stand for small letters.
+          items:
+            type: string
+          maxItems: 256
+          minItems: 1
+          type:
+            - array
             - "null"
         thresholds_mps:
           description: Speeds from 0 to 163.8. Each answer gives the share above each.
@@ -4150,6 +4202,15 @@ components:
           description: The gateway could reach no leading coordinator, so the query may have been deleted since.
           type:
             - boolean
+            - "null"
+        tags:
+          description: Only readings with one of these tags are counted. A tag is 1 to 12 characters of a-z, 0-9, '-', '_', '.' and ':', and capitals stand for small letters.
+          items:
+            type: string
+          maxItems: 256
+          minItems: 1
+          type:
+            - array
             - "null"
         thresholds_mps:
           description: Speeds from 0 to 163.8. Each answer gives the share above each.

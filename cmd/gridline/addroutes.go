@@ -18,10 +18,12 @@ import (
 )
 
 type queryAddRoutesCommand struct {
-	Schedule string   `arg:"" type:"path" help:"A GTFS schedule: a zip file, or a folder."`
-	Route    []string `help:"Only these routes, by route_short_name or route_id. By default all bus and tram routes."`
-	Class    []string `enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"Count these classes of vehicle. By default bus on a bus route, and tram on a tram route."`
-	Weight   string   `default:"time" enum:"time,distance" help:"By time, the mean includes the time spent standing. By distance, percentiles estimate a roadside survey's, if all vehicles report equally often."`
+	Schedule  string   `arg:"" type:"path" help:"A GTFS schedule: a zip file, or a folder."`
+	Route     []string `help:"Only these routes, by route_short_name or route_id. By default all bus and tram routes."`
+	Class     []string `enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"Count these classes of vehicle. By default bus on a bus route, and tram on a tram route."`
+	Weight    string   `default:"time" enum:"time,distance" help:"By time, the mean includes the time spent standing. By distance, percentiles estimate a roadside survey's, if all vehicles report equally often."`
+	AnyRoute  bool     `help:"Count every vehicle of those classes, whatever its route: for a feed that names no routes."`
+	TagPrefix string   `help:"As that of gridline gtfs."`
 	stretchFlags
 }
 
@@ -33,6 +35,11 @@ func (c *queryAddRoutesCommand) Run(ctx context.Context, apiClient *client.Clien
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Schedule, err)
 	}
+	if !c.AnyRoute {
+		if err := gtfs.GiveTags(routes, c.TagPrefix); err != nil {
+			return fmt.Errorf("%s: %w; give --any-route, or choose others with --route", c.Schedule, err)
+		}
+	}
 	existing, err := c.existing(ctx, apiClient)
 	if err != nil {
 		return err
@@ -43,6 +50,7 @@ func (c *queryAddRoutesCommand) Run(ctx context.Context, apiClient *client.Clien
 			lines[id] = parts[0]
 		}
 	}
+	untagged := countUntagged(routes, existing)
 	kept, outdated := gtfs.KeepNew(routes, lines)
 	told := stretchSummary{Existing: kept, Outdated: len(outdated)}
 	var sets []stretchSet
@@ -52,11 +60,15 @@ func (c *queryAddRoutesCommand) Run(ctx context.Context, apiClient *client.Clien
 		if len(classes) == 0 {
 			classes = []string{route.Class.String()}
 		}
+		title, measures := route.Title(classes...), api.Measures{Classes: classes, Weight: c.Weight}
+		if !c.AnyRoute {
+			title, measures.Tags = route.Title(), []string{route.Tag.String()}
+		}
 		for i, s := range route.Stretches {
-			route.Stretches[i].Name = route.Title(classes...) + strings.TrimPrefix(s.Name, route.Title(route.Class.String()))
+			route.Stretches[i].Name = title + strings.TrimPrefix(s.Name, route.Title(route.Class.String()))
 			route.Stretches[i].WidthM = cmp.Or(c.Width, route.Stretches[i].WidthM)
 		}
-		sets = append(sets, stretchSet{route.Stretches, api.Measures{Classes: classes, Weight: c.Weight}, route.Labels()})
+		sets = append(sets, stretchSet{route.Stretches, measures, route.Labels()})
 		straight += len(route.Straight)
 	}
 	if straight > 0 {
@@ -65,7 +77,12 @@ func (c *queryAddRoutesCommand) Run(ctx context.Context, apiClient *client.Clien
 	if err := c.register(ctx, apiClient, &told, sets...); err != nil {
 		return err
 	}
-	notes := []string{"Each counts every vehicle of its classes that goes that way, whatever its route."}
+	notes := []string{"Each counts the vehicles whose tag is its route's id, as gridline gtfs sends them."}
+	if c.AnyRoute {
+		notes[0] = "Each counts every vehicle of its classes that goes that way, whatever its route."
+	} else if untagged > 0 {
+		notes = append(notes, fmt.Sprintf("%d earlier queries count the vehicles of every route, and keep their history. For queries beside them that count their own, add --prefix own-", untagged))
+	}
 	renamed, err := renameRoutes(ctx, apiClient, routes, existing)
 	if err != nil {
 		return err
@@ -80,6 +97,18 @@ func (c *queryAddRoutesCommand) Run(ctx context.Context, apiClient *client.Clien
 	return c.report(told, notes)
 }
 
+// countUntagged returns how many of the routes' stretches have a query that counts other routes' vehicles too.
+func countUntagged(routes []gtfs.Route, existing map[string]api.Registered) (n int) {
+	for _, route := range routes {
+		for _, s := range route.Stretches {
+			if q, found := existing[s.ID]; found && q.Tags == nil {
+				n++
+			}
+		}
+	}
+	return n
+}
+
 // renameRoutes gives a true name to each of the routes' queries that still has one such as "Bus 1, stop 3".
 func renameRoutes(ctx context.Context, apiClient *client.Client, routes []gtfs.Route, existing map[string]api.Registered) (int, error) {
 	titled := map[string]*gtfs.Route{}
@@ -89,7 +118,7 @@ func renameRoutes(ctx context.Context, apiClient *client.Client, routes []gtfs.R
 	var changes []api.ChangeWithID
 	for _, q := range existing {
 		title, rest, found := strings.Cut(q.Name, ", stop ")
-		if route := titled[title]; found && route != nil && len(q.Classes) > 0 {
+		if route := titled[title]; found && route != nil && len(q.Classes) > 0 && q.Tags == nil {
 			name := fmt.Sprintf("%.300s", route.Title(q.Classes...)+rest)
 			changes = append(changes, api.ChangeWithID{ID: q.ID, Change: api.Change{Name: &name}})
 		}

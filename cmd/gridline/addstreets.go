@@ -15,6 +15,7 @@ import (
 type queryAddStreetsCommand struct {
 	Network string   `default:"city" placeholder:"NAME" help:"The road network. If there is none of this name, it is made of the streets that the cluster was started with."`
 	Class   []string `enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"Count only these classes of vehicle, such as car,truck."`
+	Tag     []string `help:"Count only readings with these tags, such as a fleet or supplier."`
 	Weight  string   `default:"distance" enum:"time,distance" help:"By distance, percentiles estimate a roadside survey's, if all vehicles report equally often. By time, each reading counts once."`
 	roadFlags
 }
@@ -71,7 +72,7 @@ func (c *queryAddStreetsCommand) network(ctx context.Context, apiClient *client.
 func (c *queryAddStreetsCommand) register(ctx context.Context, apiClient *client.Client, id string) (err error) {
 	q := api.Query{
 		Name: "Streets", Network: c.Network, Quantiles: quantilesOf(c.Percentiles), WindowS: int(c.Window), RefreshS: int(c.Refresh), Epsilon: c.Epsilon, MinCount: c.MinCount,
-		Measures: api.Measures{Classes: c.Class, Weight: c.Weight}, Labels: labels.Merge(streets.Labels(), c.Label),
+		Measures: api.Measures{Classes: c.Class, Tags: c.Tag, Weight: c.Weight}, Labels: labels.Merge(streets.Labels(), c.Label),
 	}
 	if q.GraceMS, err = c.graceMS(ctx, apiClient); err != nil {
 		return err

@@ -94,7 +94,7 @@ type askedPlace struct {
 	api.Question
 	box    grid.Box
 	area   *audit.Area
-	filter func(client.Position, client.Attributes) bool
+	filter func(client.Position, audit.Stated) bool
 	speeds [reading.MaxSpeed + 1]atomic.Uint64
 }
 
@@ -110,7 +110,7 @@ func newAskedPlace(name string, q api.Query, c *city.City) *askedPlace {
 func (p *askedPlace) count(readings []reading.Reading) {
 	var speeds [reading.MaxSpeed + 1]uint64
 	for i := range readings {
-		if r := &readings[i]; p.box.Contains(r.Position) && p.area.Contains(r.Position) && (p.filter == nil || p.filter(r.Position, r.Attributes)) {
+		if r := &readings[i]; p.box.Contains(r.Position) && p.area.Contains(r.Position) && (p.filter == nil || p.filter(r.Position, audit.StatedBy(*r))) {
 			speeds[r.Speed]++
 		}
 	}

@@ -28,6 +28,8 @@ func TestAQueueThatStatesNoHeadingOrClassIsCountedAndPutsItsAnswersInDoubt(t *te
 		"all":        {api.Measures{}, 25, 0, 0, nil},
 		"east":       {api.Measures{HeadingDeg: []int{45, 135}}, 2, 23, 0, []string{api.DoubtWithoutHeading}},
 		"trams":      {api.Measures{Classes: []string{"tram"}}, 0, 0, 18, []string{api.DoubtWithoutClass}},
+		"route":      {api.Measures{Tags: []string{"N55", "9"}}, 3, 0, 19, []string{api.DoubtWithoutTag}},
+		"route-east": {api.Measures{HeadingDeg: []int{45, 135}, Classes: []string{"bus"}, Tags: []string{"n55"}}, 1, 2, 19, []string{api.DoubtWithoutHeading, api.DoubtWithoutTag}},
 		"east-buses": {api.Measures{HeadingDeg: []int{45, 135}, Classes: []string{"bus"}}, 2, 5, 18, []string{api.DoubtWithoutHeading, api.DoubtWithoutClass}},
 	}
 	for id, q := range queries {
@@ -45,6 +47,9 @@ func TestAQueueThatStatesNoHeadingOrClassIsCountedAndPutsItsAnswersInDoubt(t *te
 			if i < 5 {
 				r.Attributes = reading.AttributesOf(reading.NoHeading, reading.Bus)
 			}
+			if i < 6 {
+				r.Tag = must(client.NewTag([]string{"550", "n55"}[i%2]))
+			}
 			readings = append(readings, r)
 		}
 		if statuses := must(sender.Send(t.Context(), readings)); slices.ContainsFunc(statuses, func(s client.ReadingStatus) bool { return s != want }) {
@@ -59,7 +64,7 @@ func TestAQueueThatStatesNoHeadingOrClassIsCountedAndPutsItsAnswersInDoubt(t *te
 	for id, q := range queries {
 		check := func(way string, a api.Answer) {
 			ofFilters := slices.DeleteFunc(a.Doubt, func(reason string) bool { return !strings.HasPrefix(reason, "without") })
-			if a.Count != q.count || a.WithoutHeading != q.headless || a.WithoutClass != q.unknown || !slices.Equal(ofFilters, q.doubt) {
+			if a.Count != q.count || a.WithoutHeading != q.headless || a.WithoutClass+a.WithoutTag != q.unknown || !slices.Equal(ofFilters, q.doubt) {
 				t.Errorf("%s, %s: %+v", id, way, a)
 			}
 		}

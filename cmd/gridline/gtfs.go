@@ -30,6 +30,7 @@ type gtfsCommand struct {
 	Fleet       string            `help:"A name that keeps this feed's vehicle ids apart from others. By default the feed's host and path."`
 	SpeedUnit   string            `enum:",mps,kmh,mph,knots" default:"" placeholder:"UNIT" help:"mps, kmh, mph or knots. Without it nothing is sent: the speeds are measured against the positions, and the command to run is printed."`
 	Class       string            `enum:",other,car,truck,bus,tram,motorcycle,bicycle" default:"" placeholder:"CLASS" help:"The class of the feed's vehicles, such as bus or tram. The queries of routes count no vehicle without one."`
+	TagPrefix   string            `help:"Goes before each route id in the readings' tags, to keep two agencies' routes apart. Give add-routes the same."`
 	DeriveSpeed bool              `help:"Take a feed that has no speeds at all, with the straight-line mean since each vehicle's last report. It needs no unit."`
 	FeedTime    bool              `help:"Give the feed's time to reports that have none. A vehicle that has fallen silent then counts again in each new feed."`
 	TrustSpeeds bool              `help:"Take speeds that are far too high or low for the ways that the vehicles cover."`
@@ -54,7 +55,7 @@ func (c *gtfsCommand) Validate() error {
 func (c *gtfsCommand) Run(ctx context.Context) error {
 	bridge := &gtfs.Bridge{
 		URL: c.Feed.String(), Header: http.Header{}, Fleet: cmp.Or(c.Fleet, c.Feed.Host+c.Feed.Path),
-		DeriveSpeed: c.DeriveSpeed, FeedTime: c.FeedTime, TrustSpeeds: c.TrustSpeeds, MPSPerUnit: readfile.MPSPerUnit[c.SpeedUnit],
+		TagPrefix: c.TagPrefix, DeriveSpeed: c.DeriveSpeed, FeedTime: c.FeedTime, TrustSpeeds: c.TrustSpeeds, MPSPerUnit: readfile.MPSPerUnit[c.SpeedUnit],
 	}
 	bridge.Thinner.Every = c.Thin
 	bridge.Class, _ = reading.ParseClass(c.Class)
@@ -202,6 +203,9 @@ func describePoll(p gtfs.Poll, longest time.Duration) string {
 	}
 	if p.DerivedHeadings > 0 {
 		line += fmt.Sprintf("; %d headings derived", p.DerivedHeadings)
+	}
+	if p.WithoutRoute > 0 {
+		line += fmt.Sprintf("; %d name no route, so no query for one counts them", p.WithoutRoute)
 	}
 	if p.WithoutHeading > 0 {
 		line += fmt.Sprintf("; %d have no heading, so no query for a direction counts them", p.WithoutHeading)

@@ -182,7 +182,7 @@ func (r *importReport) describe(w *tabwriter.Writer, zone *time.Location) {
 	}
 	const layout, mostListed = "2006-01-02 15:04", 20
 	amount := fmt.Sprintf("%d bins of each query", r.Bins)
-	if len(r.Recorded)+len(r.LackHeadings)+len(r.LackClasses) > 0 {
+	if len(r.Recorded)+len(r.LackHeadings)+len(r.LackClasses)+len(r.LackTags) > 0 {
 		amount = fmt.Sprintf("up to %d bins of these queries", r.Bins)
 	}
 	fmt.Fprintf(w, "Imported %s, from %s to %s.\n", amount, time.UnixMilli(r.FromMS).In(zone).Format(layout), time.UnixMilli(r.ToMS).In(zone).Format(layout))
@@ -222,6 +222,9 @@ func (r *importReport) shortfall() error {
 	}
 	if len(r.LackClasses) > 0 {
 		problems = append(problems, fmt.Sprintf("no row has a class, so the queries for one got nothing (%s): give --class, --classes or --columns class=NAME", some(r.LackClasses)))
+	}
+	if len(r.LackTags) > 0 {
+		problems = append(problems, fmt.Sprintf("no row has a tag, so the queries for one got nothing (%s): give --tag or --columns tag=NAME", some(r.LackTags)))
 	}
 	if first := r.FirstWrongUnit; r.WrongUnit > 0 {
 		problems = append(problems, fmt.Sprintf("%d rows were left out and lower observed, since their vehicles' speeds seem to be in another unit (one is at %s, at lon %.5f and lat %.5f): "+

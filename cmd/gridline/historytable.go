@@ -156,16 +156,17 @@ func statusOf(a *api.Answer) string {
 
 // setLacks gives the last row what may have kept readings from the figures of its steps.
 func (t *historyTable) setLacks(steps ...*step) {
-	var refused, silent, headless, classless int64
+	var refused, silent, headless, classless, untagged int64
 	var doubts []string
 	for _, s := range steps {
 		refused, silent = refused+int64(s.Refused), max(silent, int64(s.SilentStations))
 		headless, classless = headless+max(s.WithoutHeading, 0), classless+max(s.WithoutClass, 0)
+		untagged += max(s.WithoutTag, 0)
 		doubts = append(doubts, s.Doubt...)
 	}
-	for i, n := range [...]int64{refused, silent, headless, classless} {
+	for i, n := range [...]int64{refused, silent, headless, classless, untagged} {
 		if n > 0 {
-			t.set([...]string{"refused", "silent_stations", "without_heading", "without_class"}[i], n)
+			t.set([...]string{"refused", "silent_stations", "without_heading", "without_class", "without_tag"}[i], n)
 		}
 	}
 	if slices.Sort(doubts); len(doubts) > 0 {

@@ -45,7 +45,7 @@ func TestAnExtractBecomesACityWhoseStreetsHaveAnswers(t *testing.T) {
 	history := func(choice string) string {
 		return string(harness.Launch(t, "history "+choice+" --from 2d --to 1d --step 1d --tz UTC --dir "+r.Dir).MustSucceed(t))
 	}
-	if got := history("bus-2-*"); !slices.Equal(matches(`Route 2, all buses, stop (\d+)`, got), strings.Fields("1 2 3 4 1 2 3 4")) || !strings.Contains(got, "history import") {
+	if got := history("bus-2-*"); !slices.Equal(matches(`Route 2, stop (\d+)`, got), strings.Fields("1 2 3 4 1 2 3 4")) || !strings.Contains(got, "history import") {
 		t.Errorf("want the stops in order, and why they have no history:\n%s", got)
 	}
 	if got := history("unioninkatu-*-northbound --search rauhankatu"); len(matches(`(Unioninkatu northbound), `, got)) != 2 || strings.Count(got, "incomplete") != 2 {

@@ -23,6 +23,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/kafka"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/station/ingest"
 )
 
@@ -35,6 +36,7 @@ type kafkaCommand struct {
 	Every   time.Duration `default:"5s" help:"Time between reports."`
 	Metrics string        `placeholder:"HOST:PORT" help:"Serve the counts to Prometheus here, at /metrics."`
 
+	Tag      reading.Tag `placeholder:"NAME" help:"The tag of the readings that have none, such as the topic's supplier."`
 	thinFlag `embed:""`
 
 	SessionTimeout time.Duration `default:"6s" help:"How long a dead source's partitions wait for another. The default is the least that brokers usually allow."`
@@ -80,7 +82,7 @@ func (c *kafkaCommand) Run(ctx context.Context, apiClient *client.Client) error 
 	source := kafka.Source{
 		Brokers: c.Brokers, Topics: c.Topics, Cluster: status.Cluster, Name: cmp.Or(c.Name, machine), SessionTimeout: c.SessionTimeout, ThinTo: c.Thin,
 		Group:  cmp.Or(c.Group, "gridline-"+strings.Join(c.Topics, "-")+"-"+status.Cluster),
-		Decode: map[string]kafka.Decoder{"json": ingest.Decode, "ode": kafka.DecodeODE}[c.Format], Tally: kafka.NewTally(),
+		Decode: c.decoder(), Tally: kafka.NewTally(),
 	}
 	options, err := c.Options()
 	if err != nil {
@@ -163,4 +165,18 @@ func (f *brokerFlags) options() (options []kgo.Opt, err error) {
 		}[f.SASL]))
 	}
 	return options, nil
+}
+
+func (c *kafkaCommand) decoder() kafka.Decoder {
+	decode := map[string]kafka.Decoder{"json": ingest.Decode, "ode": kafka.DecodeODE}[c.Format]
+	if c.Tag == reading.NoTag {
+		return decode
+	}
+	return func(message []byte) ([]reading.Reading, []error) {
+		readings, problems := decode(message)
+		for i := range readings {
+			readings[i].Tag = cmp.Or(readings[i].Tag, c.Tag)
+		}
+		return readings, problems
+	}
 }

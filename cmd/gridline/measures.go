@@ -13,12 +13,13 @@ type measureFlags struct {
 	Heading   headings  `placeholder:"FROM,TO" help:"Count only vehicles that head from one degree clockwise to another, such as 315,45, or within 45 degrees of north, northeast and so on."`
 	Direction string    `placeholder:"along|against" help:"Count only vehicles that travel along a corridor's line, or against it."`
 	Class     []string  `enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"Count only these classes: car, truck, bus, tram, motorcycle, bicycle, other."`
+	Tag       []string  `help:"Count only readings with these tags, such as a route, fleet or supplier."`
 	Weight    string    `enum:"time,distance" default:"time" help:"Weigh readings by time, or by distance to estimate a roadside survey, if all vehicles report equally often."`
 	Above     []float64 `placeholder:"SPEED" help:"Give the share above each of these speeds too."`
 }
 
 func (f *measureFlags) measures(unit unitFlag) api.Measures {
-	return api.Measures{HeadingDeg: f.Heading, Direction: f.Direction, Classes: f.Class, Weight: f.Weight, ThresholdsMPS: unit.allToMPS(f.Above)}
+	return api.Measures{HeadingDeg: f.Heading, Direction: f.Direction, Classes: f.Class, Tags: f.Tag, Weight: f.Weight, ThresholdsMPS: unit.allToMPS(f.Above)}
 }
 
 // headings are the first and the last degree of a range.
@@ -43,6 +44,9 @@ func describeMeasures(m api.Measures) string {
 	parts := []string{"all"}
 	if m.Classes != nil {
 		parts[0] = strings.Join(m.Classes, ",")
+	}
+	if m.Tags != nil {
+		parts = append(parts, "tagged "+strings.Join(m.Tags, ","))
 	}
 	if m.HeadingDeg != nil {
 		parts = append(parts, fmt.Sprintf("heading %d to %d", m.HeadingDeg[0], m.HeadingDeg[1]))

@@ -215,7 +215,7 @@ func observedNote(a *api.Answer) (note string) {
 	if a.SilentStations > 0 {
 		note += ", " + counted(a.SilentStations, "station or feed", "stations or feeds") + " silent"
 	}
-	note += unjudgedNote(a.WithoutHeading, "heading") + unjudgedNote(a.WithoutClass, "class")
+	note += unjudgedNote(a.WithoutHeading, "heading") + unjudgedNote(a.WithoutClass, "class") + unjudgedNote(a.WithoutTag, "tag")
 	if a.InDoubt() {
 		note += ", so in doubt"
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // A History says where a query's bins are in its cluster's folder, and what they count.
@@ -31,6 +32,9 @@ func subjectOf(q *api.Query) string {
 	text, _ := json.Marshal([]any{
 		q.Area.Type, coordinates, q.WidthM, q.Epsilon, q.MinSpeedMPS, q.HeadingDeg, q.Direction, slices.Sorted(slices.Values(q.Classes)), cmp.Or(q.Weight, api.ByTime),
 	})
+	if tags, _ := reading.TagsOf(q.Tags...); !tags.IsZero() {
+		text = fmt.Appendf(text, "%q", tags)
+	}
 	sum := sha256.Sum256(append(text, q.Network...))
 	return fmt.Sprintf("%x", sum[:12])
 }

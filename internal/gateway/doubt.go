@@ -13,11 +13,15 @@ func (e *Event) DescribeLacks(to *api.Answer) {
 	to.Status, to.Count = statusNames[a.Status], a.Count
 	to.Observed, to.Refused, to.RefusedShare = a.Observed, a.Refused, a.RefusedShare()
 	to.SilentStations, to.SilentShare = a.SilentStations, a.SilentShare
-	to.WithoutHeading, to.WithoutClass = int64(a.Unjudged.Heading), int64(a.Unjudged.Class)
+	unstated := &to.WithoutClass
+	if e.Query.NeedsTag() {
+		unstated = &to.WithoutTag
+	}
+	to.WithoutHeading, *unstated = int64(a.Unjudged.Heading), int64(a.Unjudged.Class)
 	if to.Count > 0 { // Readings that were counted are a reason, even where their number cannot be given.
 		to.Doubt = to.FindDoubt(e.leastObserved())
 	}
-	to.WithoutHeading, to.WithoutClass = e.stated(a.Unjudged.Heading, e.Query.NeedsHeading()), e.stated(a.Unjudged.Class, e.Query.NeedsClass())
+	to.WithoutHeading, *unstated = e.stated(a.Unjudged.Heading, e.Query.NeedsHeading()), e.stated(a.Unjudged.Class, e.Query.NeedsClass() || e.Query.NeedsTag())
 	if to.Count == 0 {
 		to.Doubt = to.FindDoubt(e.leastObserved())
 	}
@@ -80,6 +84,9 @@ func (e *Event) appendLacks(b []byte) []byte {
 	}
 	if a.WithoutClass != 0 {
 		b = strconv.AppendInt(append(b, `,"without_class":`...), a.WithoutClass, 10)
+	}
+	if a.WithoutTag != 0 {
+		b = strconv.AppendInt(append(b, `,"without_tag":`...), a.WithoutTag, 10)
 	}
 	if !a.InDoubt() {
 		return b

@@ -38,6 +38,8 @@ type Bridge struct {
 	Fleet string
 	// Class is that of all the feed's vehicles, since their reports state none.
 	Class reading.Class
+	// TagPrefix is for RouteTag, which gives each reading its tag.
+	TagPrefix string
 	// A report that has no speed gets the mean speed in a straight line since the vehicle's last one.
 	// That means something else than a speedometer's, so a feed without any speeds needs DeriveSpeed.
 	DeriveSpeed bool
@@ -91,6 +93,7 @@ type Poll struct {
 	DerivedSpeeds   int `json:"derived_speeds,omitempty"`
 	DerivedHeadings int `json:"derived_headings,omitempty"`
 	WithoutHeading  int `json:"without_heading,omitempty"`
+	WithoutRoute    int `json:"without_route,omitempty"`
 
 	// The age of the new reports when they were sent: a late_s above it would have saved them all. The
 	// first poll has none, because a feed also holds the last reports of vehicles that stopped long ago.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	realtime "github.com/MobilityData/gtfs-realtime-bindings/golang/gtfs"
@@ -109,6 +110,9 @@ func (b *Bridge) newReadings(feed *feed, poll *Poll) (readings []reading.Reading
 		if r.Attributes.Heading() == reading.NoHeading {
 			poll.WithoutHeading++
 		}
+		if r.Tag == reading.NoTag {
+			poll.WithoutRoute++
+		}
 	}
 	b.lacksVehicles = b.tooManyUnusable(poll, now)
 	return readings
@@ -207,7 +211,7 @@ func (b *Bridge) locate(header *realtime.FeedHeader, stated *realtime.VehiclePos
 		id = fmt.Sprintf("%s/%d/%d/%d", stated.Vehicle.GetLabel(), r.Time/1000, position.X, position.Y)
 	}
 	r.Vehicle, r.Position, r.Attributes = reading.VehicleID(b.Fleet+"/"+id), position, reading.AttributesOf(heading, b.Class)
-	r.id = id
+	r.id, r.Tag = id, RouteTag(b.TagPrefix, strings.TrimSpace(stated.Trip.GetRouteId()))
 	return r, ""
 }
 

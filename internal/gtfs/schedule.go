@@ -90,10 +90,11 @@ func folderOfTables(feed fs.FS) (fs.FS, error) {
 }
 
 func (s *schedule) readRoutes(names []string) error {
-	unknown := slices.Clone(names)
+	unknown, allIDs := slices.Clone(names), map[string]bool{}
 	err := s.readTable("routes.txt", []string{"route_id", "route_type"}, func(r *row) {
 		id, kind := r.text("route_id"), r.number("route_type")
-		route := &Route{Name: cmp.Or(r.text("route_short_name"), r.text("route_long_name"), id)}
+		route := &Route{Name: cmp.Or(r.text("route_short_name"), r.text("route_long_name"), id), id: id, allIDs: allIDs}
+		allIDs[id] = true
 		switch { // the hundreds are the extended route types
 		case r.err != nil:
 			return

@@ -29,10 +29,17 @@ type Route struct {
 	Class     reading.Class
 	Stretches []streets.Stretch // each way that its trips take from a stop to the next; those of the longest trips come first
 	Straight  []string          // the ids of those that are straight lines, for lack of a shape
+	Tag       reading.Tag       // of its vehicles, after GiveTags
+
+	id     string
+	allIDs map[string]bool // of its schedule's routes, of any kind
 }
 
-// Title begins the name of each of the route's queries, up to the stop's number. A reading names no route, so a query counts all vehicles of its classes.
+// Title begins the name of each of the route's queries, up to the stop's number. Without classes it is that of a query for the route's own vehicles.
 func (r *Route) Title(classes ...string) string {
+	if len(classes) == 0 {
+		return fmt.Sprintf("Route %s, stop ", r.Name)
+	}
 	plurals := make([]string, len(classes))
 	for i, class := range classes {
 		plurals[i] = cmp.Or(map[string]string{"bus": "buses", "other": "other vehicles"}[class], class+"s")

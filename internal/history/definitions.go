@@ -152,6 +152,7 @@ func describe(q *view.Query) *Deleted {
 	if q.Weight == reading.ByDistance {
 		d.Weight = api.ByDistance
 	}
+	d.Tags = q.Tags.Names()
 	for class := reading.Other; q.Classes != 0 && class <= reading.Bicycle; class++ {
 		if q.Classes.Has(class) {
 			d.Classes = append(d.Classes, class.String())

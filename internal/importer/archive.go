@@ -30,11 +30,15 @@ func (im *Importer) IntoArchive(to Archive, days int) {
 }
 
 func (im *Importer) archiveTarget() (*target, error) {
+	most := archive.MaxImportedRows
+	if im.hasTags {
+		most = archive.MaxTaggedRows
+	}
 	for start, h := range im.bins {
 		if start < im.oldestArchivedMS {
 			im.result.TooOldToArchive += h.rows()
-		} else if h.rows() > archive.MaxImportedRows {
-			return nil, fmt.Errorf("a bin has %d rows, and the archive takes at most %d: give --no-archive", h.rows(), archive.MaxImportedRows)
+		} else if h.rows() > most {
+			return nil, fmt.Errorf("a bin has %d rows, and the archive takes at most %d: give --no-archive", h.rows(), most)
 		}
 	}
 	return &target{

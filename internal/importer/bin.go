@@ -94,7 +94,7 @@ func (b *bin) take(rows []reading.Reading, seconds int) {
 		if a.row.Vehicle == readfile.NoVehicle && a.row.Speed != b.row.Speed {
 			return cmp.Compare(a.row.Speed, b.row.Speed)
 		}
-		return cmp.Or(cmp.Compare(lacks(a.row), lacks(b.row)), cmp.Compare(a.row.Speed, b.row.Speed), cmp.Compare(a.row.Attributes, b.row.Attributes))
+		return cmp.Or(cmp.Compare(lacks(a.row), lacks(b.row)), cmp.Compare(a.row.Speed, b.row.Speed), cmp.Compare(a.row.Attributes, b.row.Attributes), cmp.Compare(a.row.Tag, b.row.Tag))
 	})
 	entries = slices.CompactFunc(entries, func(one, other entry) bool {
 		repeated := identity(one, other) == 0 && (one.row.Vehicle != readfile.NoVehicle || one.row.Speed == other.row.Speed)
@@ -116,7 +116,7 @@ func (b *bin) take(rows []reading.Reading, seconds int) {
 }
 
 func lacks(r *reading.Reading) (n int) {
-	for _, lacking := range []bool{r.Attributes.Heading() == reading.NoHeading, r.Attributes.Class() == unknownClass, r.Attributes.Class() == reading.Other} {
+	for _, lacking := range []bool{r.Attributes.Heading() == reading.NoHeading, r.Attributes.Class() == unknownClass, r.Attributes.Class() == reading.Other, r.Tag == reading.NoTag} {
 		if lacking {
 			n++
 		}

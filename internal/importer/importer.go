@@ -57,6 +57,7 @@ type Importer struct {
 	first, last      reading.Second  // of the usable rows
 	usable, timeless int             // rows in all bins; and unreadable ones without a time
 	hasClasses       bool
+	hasTags          bool
 	mayLackHeading   bool // some row may get one from the vehicle's earlier rows
 	variety
 
@@ -146,6 +147,7 @@ func (im *Importer) add(rows []readfile.Row) error {
 			im.note(&r.Reading)
 			im.mayLackHeading = im.mayLackHeading || track.MayChange(&r.Reading)
 			im.hasClasses = im.hasClasses || r.Attributes.Class() != reading.Other
+			im.hasTags = im.hasTags || r.Tag != reading.NoTag
 			im.first, im.last = min(im.first, r.Second()), max(im.last, r.Second())
 			im.spool.add(&b.readings, readingOf(r))
 		case r.HasPosition && !im.city.Grid.Box.Contains(r.Position):
@@ -201,6 +203,8 @@ func (im *Importer) answerable() (queries []*view.Query) {
 			im.result.LackHeadings = append(im.result.LackHeadings, q.ID)
 		case im.Usable() && needsClass(q) && !im.hasClasses:
 			im.result.LackClasses = append(im.result.LackClasses, q.ID)
+		case im.Usable() && q.NeedsTag() && !im.hasTags:
+			im.result.LackTags = append(im.result.LackTags, q.ID)
 		default:
 			queries = append(queries, q)
 		}

@@ -79,8 +79,12 @@ func registered(id string) api.Registered {
 	if id == "roads" {
 		return api.Registered{ID: id, FirstGeneration: 1, Query: api.Query{Network: "city", WindowS: 1, RefreshS: 1, Epsilon: 0.3}}
 	}
+	asked := measures[id]
+	if id == "acme" {
+		asked.Tags = []string{id}
+	}
 	return api.Registered{ID: id, FirstGeneration: uint64(len(id))<<8 + uint64(id[0]), Query: api.Query{
-		Area: api.LineString([][2]float64{{0.01, 0}, {0.01, 0.02}}), WidthM: 10, WindowS: 1, RefreshS: 1, Epsilon: 0.3, Measures: measures[id],
+		Area: api.LineString([][2]float64{{0.01, 0}, {0.01, 0.02}}), WidthM: 10, WindowS: 1, RefreshS: 1, Epsilon: 0.3, Measures: asked,
 	}}
 }
 
@@ -324,5 +328,20 @@ func TestAQueueDoesNotVanishAsRepeatsWhenTimesHaveLostTheirSeconds(t *testing.T)
 		if o.Counted["all"] != 120 {
 			t.Errorf("%s: %+v, %v", name, o.Result, o.err)
 		}
+	}
+}
+
+func TestAQueryForATagCountsItsOwnRowsAndGetsNothingFromFilesWithoutTags(t *testing.T) {
+	tagged := func(file string) outcome {
+		c := newCluster(t)
+		c.chosen = []string{"acme"}
+		c.queries["acme"] = new(must(httpapi.Compile("acme", registered("acme").Query, c.city)))
+		c.queries["acme"].Key = registered("acme").FirstGeneration
+		return c.run(nil, file)
+	}
+	const row = ",DAYT10:00:00Z,0.01,0.01,5,"
+	tagged("vehicle,time,lon,lat,speed_mps,tag\na"+row+"\na"+row+"acme\nb"+row+"ACME\nc"+row+"550\nd"+row+"\n").want(t, map[string]string{"acme": "2"})
+	if o := tagged("vehicle,time,lon,lat,speed_mps,tag\na" + row + "\n"); !slices.Equal(o.LackTags, []string{"acme"}) || len(o.Counted) > 0 {
+		t.Errorf("%+v", o.Result)
 	}
 }

@@ -41,7 +41,7 @@ func newCounter(c *city.City, queries []*view.Query) *counter {
 			forms := make([]*view.Query, len(queries))
 			for i, q := range queries {
 				forms[i] = new(*q)
-				if forms[i].Filter, forms[i].Course, forms[i].Against = (reading.Filter{}), nil, false; keepClasses {
+				if forms[i].Filter, forms[i].Course, forms[i].Against = (reading.Filter{Tags: q.Tags}), nil, false; keepClasses {
 					forms[i].Classes = q.Classes
 				}
 			}
@@ -54,7 +54,7 @@ func newCounter(c *city.City, queries []*view.Query) *counter {
 	}
 }
 
-// count returns each query's bin. Its observed share is that of the rows in its area and classes of which it could tell whether they count.
+// count returns each query's bin. Its observed share is that of the rows in its area, classes and tags of which it could tell whether they count.
 func (c *counter) count(b *bin) []history.Bin {
 	bins := c.bins(c.exact(), b.start, b.readings)
 	for i := range bins {

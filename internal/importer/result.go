@@ -41,6 +41,7 @@ type Result struct {
 	// The queries that got nothing, because they filter by a field that no row has.
 	LackHeadings []string `json:"lack_headings,omitempty"`
 	LackClasses  []string `json:"lack_classes,omitempty"`
+	LackTags     []string `json:"lack_tags,omitempty"`
 
 	unobserved map[string]float64 // by query, in bins
 }

@@ -54,12 +54,13 @@ func (im *Importer) networkTarget(ctx context.Context, to Cluster, q *view.Query
 			if class == unknownClass {
 				class = reading.Other
 			}
+			verdict := q.Judge(class, r.Tag)
 			switch segment, matched := match.Segment(); {
 			case !matched || r.Speed < q.MinSpeed:
-			case q.Classes.Has(class):
+			case verdict == reading.Passes:
 				rows = history.AppendSegmentRow(rows, uint32(segment), r.Speed, r.Attributes.Cohort(), keyed.MarkOf(match.CloseCall()))
 				all.Count++
-			case class == reading.Other:
+			case verdict == reading.Unstated:
 				rows = history.AppendSegmentRow(rows, uint32(segment), 0, reading.NoCohort, keyed.Classless)
 			}
 		}

@@ -140,7 +140,7 @@ func (w *harness) addDelayed(frames []frame.Frame, delayed []agedReading) {
 		s := byCell[cell]
 		s.Speeds, s.X, s.Y, s.Ages = append(s.Speeds, r.Speed), append(s.X, x), append(s.Y, y), append(s.Ages, uint16(r.age))
 		if w.vary != nil {
-			s.Attributes = append(s.Attributes, r.Attributes)
+			s.Attributes, s.Tags = append(s.Attributes, r.Attributes), append(s.Tags, r.Tag)
 		}
 	}
 	for _, cell := range slices.Sorted(maps.Keys(byCell)) {

@@ -66,6 +66,7 @@ func withNetworks(w *harness) {
 	w.vary = func(r *reading.Reading) {
 		heading, _ := reading.HeadingOf(float64(90*w.rand.IntN(4) + w.rand.IntN(20)))
 		r.Attributes = reading.AttributesOf(heading*reading.Heading(min(w.rand.IntN(5), 1)), reading.Class(w.rand.IntN(4))).With(reading.Cohort(w.rand.IntN(16)))
+		r.Tag = reading.Tag(r.Attributes.Cohort() % 4)
 	}
 	w.tables = &tableAudit{
 		w: w, network: view.Network{Name: "roads"}, versions: map[string]*checkedMap{}, tables: map[table.Window]*checkedTable{},
@@ -198,7 +199,8 @@ func (m *checkedMap) match(saved reading.Reading) (segment int, closeCall bool) 
 func (row *wantedRow) add(r *record, s reading.Second, saved reading.Reading, closeCall bool) {
 	switch class := saved.Attributes.Class(); {
 	case saved.Speed < r.MinSpeed:
-	case r.Classes.Has(class):
+	case !r.Tags.Has(saved.Tag) && saved.Tag != reading.NoTag:
+	case r.Classes.Has(class) && r.Tags.Has(saved.Tag):
 		if len(row.speeds) == 0 {
 			row.first, row.bySecond = s, map[reading.Second][]reading.Speed{}
 		}
@@ -208,7 +210,7 @@ func (row *wantedRow) add(r *record, s reading.Second, saved reading.Reading, cl
 		if closeCall {
 			row.closeCalls++
 		}
-	case class == reading.Other:
+	case class == reading.Other || r.Classes.Has(class):
 		row.classless++
 	}
 }
@@ -290,7 +292,7 @@ func (a *tableAudit) lags(r *record, m *checkedMap, segment roads.Segment, end r
 	from := max(end+r.Delay-refresh, end-reading.Second(r.Window))
 	for s := from - w.longestLate(); s < end-refresh; s++ {
 		for _, l := range w.late[s] {
-			if l.countedFromMS < w.sealMS(from) || l.countedFromMS >= w.sealMS(end+r.Delay) || l.Speed < r.MinSpeed || !r.Classes.Has(l.Attributes.Class()) {
+			if l.countedFromMS < w.sealMS(from) || l.countedFromMS >= w.sealMS(end+r.Delay) || l.Speed < r.MinSpeed || !r.Classes.Has(l.Attributes.Class()) || !r.Tags.Has(l.Tag) {
 				continue
 			}
 			if matched, _ := m.match(l.Reading); matched == int(segment) {

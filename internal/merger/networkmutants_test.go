@@ -23,7 +23,7 @@ var networkBugs = []networkBug{
 	{"a-late-reading-is-filed-under-its-arrival", "roads/tally", "func (c *Counter) filingOf(f *filings, age uint32) *openFiling {", "age = 0", "ALateReadingCountsForItsSegment"},
 	{"a-bin-lacks-its-additions", "merger/network", "f.Step, f.Arrival = floorTo(second, binLength), floorTo(arrival, binLength)", "if f.Step != f.Arrival { f.Key = tally.Key{} }", "ALateReadingCountsForItsSegment"},
 	{"a-territory-reads-only-its-own-cells", "roads/tally", "own := r.owns(b.Home)", "if !own { return }", "TerritoriesShareANetworksSegments"},
-	{"unmatched-readings-count-on-both-sides", "roads/tally", "hour, needsClass := past.HourOf(e.From), c.Filter.NeedsClass()", "own = true", "TerritoriesShareANetworksSegments"},
+	{"unmatched-readings-count-on-both-sides", "roads/tally", "hour := past.HourOf(e.From)", "own = true", "TerritoriesShareANetworksSegments"},
 	{"only-a-segments-first-cell-can-be-missing", "roads/tally", "cells := a.reach.Cells(s)\n\tif len(cells) == 0 {\n\t\treturn sum\n\t}", "cells = cells[:1]", "OnlyTheSegmentsNearAMissingStation"},
 	{"a-second-read-counts-everything-again", "merger/network", "func (r *read) takes(gaps []secondGaps) tally.Takes {", "return nil", "RandomFaultsCostANetwork"},
 	{"masked-readings-count", "merger/network", "func (a *arrival) count(c *city.City, masks map[city.StationID]view.Masks, counters map[*series]*tally.Counter) []*read {", "masks = nil", "AMaskMakesItsSegments"},

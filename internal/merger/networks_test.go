@@ -38,6 +38,9 @@ func (a *tableAudit) randomQuery() *record {
 		MinCount: uint64(pick(0, 0, 4)), NoHistory: pick(0, 1, 1) == 0,
 		Filter: reading.Filter{MinSpeed: reading.Speed(pick(0, 0, 300)), Classes: reading.Classes(pick(0, 0, 0b10, 0b101)), Weight: reading.Weight(pick(0, 1))},
 	}
+	if spec.Window == 20 {
+		spec.Tags, _ = reading.TagsOf("0", "1")
+	}
 	if pick(0, 1) == 1 {
 		spec.Thresholds = []reading.Speed{0, 1389}
 	}

@@ -183,7 +183,7 @@ func (w *harness) frames(s reading.Second, readings []reading.Reading, transfers
 			if _, x, y := c.Grid.Locate(r.Position); reading.SlotOf(r.Vehicle)&slots != 0 {
 				sh.Speeds, sh.X, sh.Y = append(sh.Speeds, r.Speed), append(sh.X, x), append(sh.Y, y)
 				if w.vary != nil {
-					sh.Attributes = append(sh.Attributes, r.Attributes)
+					sh.Attributes, sh.Tags = append(sh.Attributes, r.Attributes), append(sh.Tags, r.Tag)
 				}
 			}
 		}

@@ -23,12 +23,14 @@ type Format struct {
 	Zone             *time.Location    // of times that name none; by default UTC
 	Class            string            // of the rows that have none
 	Classes          map[string]string // by the file's own name for each
+	Tag              string            // of the rows that have none
 	ForReplay        bool              // read station and send_ms too
 
 	columns     map[field]string
 	keyUnit     string // of the speed, if Columns names it by one such as speed_mph
 	timeLayouts []string
 	class       reading.Class
+	tag         reading.Tag
 	classes     map[string]reading.Class // by names in lower case
 }
 
@@ -43,13 +45,14 @@ const (
 	speedField
 	headingField
 	classField
+	tagField
 	dateField // if the time is only that of the day; it is never looked for unasked
 	stationField
 	sendField
 	fieldCount
 )
 
-var fieldNames = [fieldCount]string{"vehicle", "time", "lon", "lat", "speed", "heading", "class", "date", "station", "send_ms"}
+var fieldNames = [fieldCount]string{"vehicle", "time", "lon", "lat", "speed", "heading", "class", "tag", "date", "station", "send_ms"}
 
 // usualNames are those that a field's column may have without being mapped, folded, and the best first.
 var usualNames = [fieldCount][]string{
@@ -60,6 +63,7 @@ var usualNames = [fieldCount][]string{
 	speedField:   {"speedmps", "speedms", "speedkmh", "speedkph", "speedmph", "speedknots", "speed"},
 	headingField: {"headingdeg", "heading", "bearing"},
 	classField:   {"class", "vehicleclass"},
+	tagField:     {"tag"},
 	stationField: {"station"},
 	sendField:    {"sendms"},
 }
@@ -124,6 +128,9 @@ func (f *Format) check() (err error) {
 		if f.classes[strings.ToLower(own)], ok = reading.ParseClass(name); !ok {
 			return fmt.Errorf("--classes takes NAME=CLASS, and there is no class %q: %s", name, mistake.Name(name, known))
 		}
+	}
+	if f.tag, err = reading.ParseTag(f.Tag); err != nil {
+		return fmt.Errorf("--tag: %w", err)
 	}
 	f.timeLayouts, err = timeLayouts(f.TimeFormat)
 	return err

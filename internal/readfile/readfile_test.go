@@ -264,3 +264,18 @@ func TestAZoneMayFollowATimeWithoutColons(t *testing.T) {
 		}
 	}
 }
+
+func TestATagIsReadAsPeopleSaveIt(t *testing.T) {
+	text := "vehicle,t_ms,lon,lat,speed_mps,route_id\n"
+	for i, cell := range []string{"550", "550.0", " N5 ", "", "NaN", "Main Street", "5.05"} {
+		text += fmt.Sprintf("a,%d,5,52,1,%s\n", 1799071202000+i, cell)
+	}
+	readings, report, err := read(t, write(t, text), Format{Columns: map[string]string{"tag": "route_id"}, Tag: "acme"})
+	var got []string
+	for _, r := range readings {
+		got = append(got, r.Tag.String())
+	}
+	if !slices.Equal(got, []string{"550", "550", "n5", "acme", "acme", "", "5.05"}) || err != nil || !strings.Contains(fmt.Sprint(report.Assumed), "12 characters") {
+		t.Errorf("got %q, with %+v and the error %v", got, report, err)
+	}
+}

@@ -41,7 +41,7 @@ func (j *job) newParser(t *table, rows int) *parser {
 	return &parser{table: t, job: j, cells: t.inPath, rows: make([]Row, 0, rows)}
 }
 
-// parse adds the row that is in the cells. A heading or a class that cannot be read costs only that field.
+// parse adds the row that is in the cells. A heading, a class or a tag that cannot be read costs only that field.
 func (p *parser) parse() {
 	p.counts.rows++
 	var r Row
@@ -94,7 +94,7 @@ func (p *parser) parse() {
 			fault(sendField, "is out of range")
 		}
 	}
-	r.Attributes = reading.AttributesOf(p.heading(), p.classOf(&r))
+	r.Attributes, r.Tag = reading.AttributesOf(p.heading(), p.classOf(&r)), p.tagOf()
 
 	if r.Unreadable = problem != ""; r.Unreadable {
 		p.counts.leftOut.add(p.names[faulty], problem, p.quote)
@@ -138,6 +138,25 @@ func (p *parser) classOf(r *Row) reading.Class {
 	p.note(classField, "is not car, truck, bus, tram, motorcycle or bicycle, and is taken as other: see --classes")
 	r.ClassUnknown = true
 	return reading.Other
+}
+
+func (p *parser) tagOf() reading.Tag {
+	if p.names[tagField] == "" {
+		return p.tag
+	}
+	name := strings.TrimSpace(p.cells[tagField].String())
+	if isNull(name) {
+		return p.tag
+	}
+	// One empty cell makes pandas write a column of route numbers as floats.
+	if whole, isFloat := strings.CutSuffix(name, ".0"); isFloat && strings.Trim(whole, "0123456789") == "" {
+		name = whole
+	}
+	tag, err := reading.ParseTag(name)
+	if err != nil {
+		p.note(tagField, "is not "+reading.TagRule+", and is taken as none")
+	}
+	return tag
 }
 
 // note counts a row in which something has had to be assumed.

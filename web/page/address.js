@@ -52,7 +52,7 @@ function currentFields() {
   if (view.value === "history") for (const id of tickedIDs ?? ticked.value?.map((query) => query.id) ?? []) fields.append("with", id);
   if (pickedColouring.value) fields.set("colour", pickedColouring.value);
   if (measure.value !== MAP_MEASURES[0]) fields.set("figure", measure.value);
-  if (vehicles.value || vehiclesOfAddress.value || chosen()?.classes) fields.set("vehicles", vehicles.value);
+  if (vehicles.value || vehiclesOfAddress.value || chosen()?.classes || chosen()?.tags) fields.set("vehicles", vehicles.value);
   fields.set("unit", unit.value);
   if (centre.value) fields.set("map", centre.value);
   return fields;

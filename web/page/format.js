@@ -102,6 +102,10 @@ const DOUBTS = {
     mark: () => "classes missing", title: "Classes missing",
     why: ({ without_class }) => `${unjudged(without_class)} no class, which a place for some vehicles needs`,
   },
+  without_tag: {
+    mark: () => "tags missing", title: "Tags missing",
+    why: ({ without_tag }) => `${unjudged(without_tag)} no tag or no class, which a place for one route or fleet needs`,
+  },
 };
 
 const unjudged = (count) => (count > 0 ? `${counted(count, "reading")} here had` : "Readings here may have had");
@@ -157,8 +161,9 @@ export function coverage({ total = 0, left_out }) {
 }
 
 export const nameOf = (query) => query.name || query.id;
-export const classesOf = (query) => query.classes?.join() ?? "";
-export const vehicleNames = (classes) => classes.split(",").map((name) => ({ "": "all traffic", bus: "buses", other: "other vehicles" })[name] ?? `${name}s`).join(" and ");
+// A query with tags and no classes is not of all traffic, so the map shows it with the others that have its tags.
+export const classesOf = (query) => query.classes?.join() ?? (query.tags ? `tagged ${query.tags.join(" or ")}` : "");
+export const vehicleNames = (classes) => classes.split(",").map((name) => ({ "": "all traffic", bus: "buses", other: "other vehicles" })[name] ?? (name.startsWith("tagged ") ? name : `${name}s`)).join(" and ");
 
 export const formatInt = (n) => Math.round(n).toLocaleString("en");
 export const counted = (n, thing) => `${n.toLocaleString("en")} ${thing}${n === 1 ? "" : "s"}`;
@@ -212,7 +217,8 @@ export function wayOf(query) {
 export function terms(query) {
   return [
     query.mixed_with && `mixed with ${query.mixed_with}`,
-    query.classes ? `${vehicleNames(classesOf(query))} only` : "all traffic",
+    query.classes ? `${vehicleNames(classesOf(query))} only` : !query.tags && "all traffic",
+    query.tags && `tagged ${query.tags.join(" or ")}`,
     query.heading_deg && headingName(query.heading_deg),
     query.limit_mps && `limit ${threshold(query.limit_mps)}`,
     query.min_speed_mps && `over ${threshold(query.min_speed_mps)}`,

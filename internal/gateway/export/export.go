@@ -92,6 +92,8 @@ type row struct {
 	SamplingHigh     *float64 `parquet:"sampling_high"`
 	MeanSamplingLow  *float64 `parquet:"mean_sampling_low_mps"`
 	MeanSamplingHigh *float64 `parquet:"mean_sampling_high_mps"`
+
+	WithoutTag *int64 `parquet:"without_tag"`
 }
 
 // The places of a row's cells, which are those of its fields.
@@ -144,6 +146,7 @@ const (
 	samplingHighAt
 	meanSamplingLowAt
 	meanSamplingHighAt
+	withoutTagAt
 	width
 )
 
@@ -232,6 +235,7 @@ func (w *answerWriter) Write(a *api.Answer) error {
 		r[observedAt], r[refusedAt], r[silentStationsAt] = float(a.Observed), integer(a.Refused), integer(a.SilentStations)
 		r[cutoffAt], r[finalAt], r[thinAt] = integer(a.CutoffMS), flag(a.Final), flag(a.Thin)
 		r[silentShareAt], r[withoutHeadingAt], r[withoutClassAt] = float(a.SilentShare), integer(a.WithoutHeading), integer(a.WithoutClass)
+		r[withoutTagAt] = integer(a.WithoutTag)
 		if a.Status != api.Withheld {
 			r[refusedShareAt] = float(a.RefusedShare)
 		}

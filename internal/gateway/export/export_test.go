@@ -37,13 +37,13 @@ func written(t *testing.T, format string) []byte {
 }
 
 func TestCSVTellsZeroFromUnknown(t *testing.T) {
-	const want = `query,status,window_start,window_end,quantile,speed_mps,low_mps,high_mps,count,error,epsilon,covered,missing,gap_first_end,reason,observed,mean_mps,threshold_mps,share,share_low,share_high,standing,refused,silent_stations,cutoff,final,generation,area_digest,area_west,area_south,area_east,area_north,refused_share,silent_share,without_heading,without_class,doubt,thin,segment,network_version,rows_left,unmatched,close_calls,vehicles,sampling_low,sampling_high,mean_sampling_low_mps,mean_sampling_high_mps
-"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,0,0,0,0,9,0,0,,,,,1,1.5,,,,,0.5,0,0,1970-01-01T00:00:01.5Z,true,,,,,,,0,0,0,0,,false,,,,,,,,,,
-"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,1,2,1.5,3,9,0,0,,,,,1,1.5,,,,,0.5,0,0,1970-01-01T00:00:01.5Z,true,,,,,,,0,0,0,0,,false,,,,,,,,,,
-"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,,,,,9,0,0,,,,,1,1.5,13.89,0,0,0,0.5,0,0,1970-01-01T00:00:01.5Z,true,,,,,,,0,0,0,0,,false,,,,,,,,,,
-q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:02Z,,,,,0,,0,,,,,0,,,,,,,30,1,1970-01-01T00:00:07.5Z,false,,,,,,,0,0,0,0,,false,,,,,,,,,,
-q,incomplete,1970-01-01T00:00:00Z,1970-01-01T00:00:03Z,,,,,,,0,0,4 5,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,
-q,gap,1970-01-01T00:00:00Z,1970-01-01T00:00:09Z,,,,,,,0,,,1970-01-01T00:00:04Z,why,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,
+	const want = `query,status,window_start,window_end,quantile,speed_mps,low_mps,high_mps,count,error,epsilon,covered,missing,gap_first_end,reason,observed,mean_mps,threshold_mps,share,share_low,share_high,standing,refused,silent_stations,cutoff,final,generation,area_digest,area_west,area_south,area_east,area_north,refused_share,silent_share,without_heading,without_class,doubt,thin,segment,network_version,rows_left,unmatched,close_calls,vehicles,sampling_low,sampling_high,mean_sampling_low_mps,mean_sampling_high_mps,without_tag
+"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,0,0,0,0,9,0,0,,,,,1,1.5,,,,,0.5,0,0,1970-01-01T00:00:01.5Z,true,,,,,,,0,0,0,0,,false,,,,,,,,,,,0
+"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,1,2,1.5,3,9,0,0,,,,,1,1.5,,,,,0.5,0,0,1970-01-01T00:00:01.5Z,true,,,,,,,0,0,0,0,,false,,,,,,,,,,,0
+"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,,,,,9,0,0,,,,,1,1.5,13.89,0,0,0,0.5,0,0,1970-01-01T00:00:01.5Z,true,,,,,,,0,0,0,0,,false,,,,,,,,,,,0
+q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:02Z,,,,,0,,0,,,,,0,,,,,,,30,1,1970-01-01T00:00:07.5Z,false,,,,,,,0,0,0,0,,false,,,,,,,,,,,0
+q,incomplete,1970-01-01T00:00:00Z,1970-01-01T00:00:03Z,,,,,,,0,0,4 5,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,
+q,gap,1970-01-01T00:00:00Z,1970-01-01T00:00:09Z,,,,,,,0,,,1970-01-01T00:00:04Z,why,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,
 `
 	if got := string(written(t, "csv")); got != want {
 		t.Error(got)
@@ -92,7 +92,7 @@ func TestARowStatesItsArea(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "a.parquet")
 	check(t, record(t, path, Refuse, []api.Answer{a}).Close()) // by way of a log in CSV
 	var file bytes.Buffer
-	if check(t, parquetToCSV(path, &file)); !strings.HasSuffix(file.String(), ",7,0c582db164467517,-3.1,53.3,-3.0200001,53.36,,,,,,,,,,,,,,,,\n") {
+	if check(t, parquetToCSV(path, &file)); !strings.HasSuffix(file.String(), ",7,0c582db164467517,-3.1,53.3,-3.0200001,53.36,,,,,,,,,,,,,,,,,\n") {
 		t.Errorf("got %s", &file)
 	}
 }
@@ -103,7 +103,7 @@ func TestEachRowHasTheSamplingIntervalOfItsOwnFigure(t *testing.T) {
 	var file bytes.Buffer
 	table := newCSV(&file)
 	check(t, errors.Join(table.Write(&a), table.Close()))
-	if !regexp.MustCompile(`,7,3,4,1,2\n.*,7,5,6,1,2\n.*,7,0.1,0.2,1,2\n$`).Match(file.Bytes()) {
+	if !regexp.MustCompile(`,7,3,4,1,2,0\n.*,7,5,6,1,2,0\n.*,7,0.1,0.2,1,2,0\n$`).Match(file.Bytes()) {
 		t.Errorf("got %s", &file)
 	}
 }

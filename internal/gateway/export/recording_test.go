@@ -70,9 +70,9 @@ q,empty,1970-01-01T0`
 	path := filepath.Join(t.TempDir(), "a.csv")
 	check(t, os.WriteFile(path, []byte(old), 0o666))
 	check(t, record(t, path, Resume, []api.Answer{{Query: "q", Status: api.Empty, EndMS: 1000}, {Query: "q", Status: api.Empty, EndMS: 2000, CutoffMS: 2500, Final: true, Refused: 7}}).Close())
-	const want = `,share_high,standing,refused,silent_stations,cutoff,final,generation,area_digest,area_west,area_south,area_east,area_north,refused_share,silent_share,without_heading,without_class,doubt,thin,segment,network_version,rows_left,unmatched,close_calls,vehicles,sampling_low,sampling_high,mean_sampling_low_mps,mean_sampling_high_mps
-q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,,,,,0,,0,,,,,1,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,
-q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:02Z,,,,,0,,0,,,,,0,,,,,,,7,0,1970-01-01T00:00:02.5Z,true,,,,,,,0,0,0,0,,false,,,,,,,,,,
+	const want = `,share_high,standing,refused,silent_stations,cutoff,final,generation,area_digest,area_west,area_south,area_east,area_north,refused_share,silent_share,without_heading,without_class,doubt,thin,segment,network_version,rows_left,unmatched,close_calls,vehicles,sampling_low,sampling_high,mean_sampling_low_mps,mean_sampling_high_mps,without_tag
+q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,,,,,0,,0,,,,,1,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,,
+q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:02Z,,,,,0,,0,,,,,0,,,,,,,7,0,1970-01-01T00:00:02.5Z,true,,,,,,,0,0,0,0,,false,,,,,,,,,,,0
 `
 	if got := contents(t, path); !bytes.HasSuffix(got, []byte(want)) {
 		t.Errorf("it has\n%s", got)

@@ -118,6 +118,7 @@ func (w *featureWriter) write(out *listWriter, s shown) error {
 	w.real("silent_share", "", a.SilentShare, complete)
 	w.signed("without_heading", a.WithoutHeading, complete)
 	w.signed("without_class", a.WithoutClass, complete)
+	w.signed("without_tag", a.WithoutTag, complete)
 	w.word("doubt", strings.Join(a.Doubt, " "))
 	if w.key("final", "", complete) {
 		w.text = strconv.AppendBool(w.text, a.Final)

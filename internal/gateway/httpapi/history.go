@@ -344,6 +344,7 @@ func (h *historyHandlers) find(ctx context.Context, r *historyRequest) (found []
 		q.Weight = reading.ByDistance
 	}
 	q.MinSpeed, q.Classes = minSpeedOf(d.MinSpeedMPS), classesOf(d.Classes)
+	q.Tags, _ = reading.TagsOf(d.Tags...)         // which were checked when it was registered
 	if d.HeadingDeg != nil || d.Direction != "" { // Its answers depend only on whether it needs a heading.
 		q.Headings = reading.HeadingsOf(0, 359)
 	}

@@ -27,6 +27,9 @@ func compileMeasures(q *view.Query, m api.Measures, lines area.Lines, cover *are
 		q.Weight = reading.ByDistance
 	}
 	var err error
+	if q.Tags, err = reading.TagsOf(m.Tags...); err != nil {
+		return invalid("body.tags", "%v", err)
+	}
 	if q.Thresholds, err = speedsOf("body.thresholds_mps", m.ThresholdsMPS); err != nil {
 		return err
 	}

@@ -67,7 +67,10 @@ func TestAnImportThatStopsAnywhereLosesAndRepeatsNothing(t *testing.T) {
 // importBin gives the Imports some readings of home 0, with their rows in a note of their own, and returns that.
 func (f *fixture) importBin(start reading.Second, count int) string {
 	readings := slices.Repeat([]reading.Reading{{Time: start.Millis(), Position: f.City.Grid.Bounds(f.City.CellsOf(0)[0]).Min}}, count)
-	rows := AppendRows(nil, readings, start)
+	for i := range readings[:len(f.tags)] {
+		readings[i].Tag = f.tags[i]
+	}
+	rows := AppendRows(AppendRows(nil, readings[:count/2], start), readings[count/2:], start)
 	note, err := f.Imports().WriteNote(f.t.Context(), api.Note{DayMS: start.Millis(), Data: rows})
 	f.must(err)
 	b := api.BatchBin{StartMS: start.Millis()}

@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/bitpack"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -33,6 +34,10 @@ const (
 	ImportedRowBytes = 14
 	// MaxImportedRows is the most that a bin may have. It bounds the memory that making its files takes.
 	MaxImportedRows = 4 << 20
+	// MaxTaggedRows is the most if any has a tag. A tag takes fewer bytes than a row, and the bytes are what is checked.
+	MaxTaggedRows = MaxImportedRows / 2
+	// A row with tagsMark for its speed is no reading. It begins with a number of the rows before it, and is followed by their tags.
+	tagsMark = math.MaxUint16
 	// UnknownClass stands in an imported reading for an Other that may be any class. It takes the one code that classes leave free.
 	UnknownClass = reading.Class(1<<reading.ClassBits - 1)
 )
@@ -45,7 +50,31 @@ func AppendRows(to []byte, readings []reading.Reading, start reading.Second) []b
 		to = le.AppendUint32(le.AppendUint32(to, uint32(r.Position.X)), uint32(r.Position.Y))
 		to = le.AppendUint16(le.AppendUint16(le.AppendUint16(to, uint16(r.Speed)), uint16(r.Attributes)), uint16(r.Second()-start))
 	}
-	return to
+	if !slices.ContainsFunc(readings, func(r reading.Reading) bool { return r.Tag != reading.NoTag }) {
+		return to
+	}
+	tags := make([]reading.Tag, len(readings))
+	for i := range readings {
+		tags[i] = readings[i].Tag
+	}
+	return bitpack.AppendDistinct(le.AppendUint32(le.AppendUint16(le.AppendUint64(to, uint64(len(tags))), tagsMark), 0), tags)
+}
+
+// readTags gives some readings the tags that follow a marked row, and returns the bytes after those.
+func readTags(rows []byte, readings []reading.Reading) (rest []byte, _ error) {
+	n, r := binary.LittleEndian.Uint64(rows), bitpack.Reader{Rest: rows[ImportedRowBytes:]}
+	if n == 0 || n > uint64(len(readings)) {
+		return nil, history.ErrMalformed
+	}
+	tags := make([]reading.Tag, n)
+	bitpack.ReadDistinct(&r, tags)
+	if r.Err != nil || !slices.Max(tags).Valid() {
+		return nil, history.ErrMalformed
+	}
+	for i, tag := range tags {
+		readings[len(readings)-len(tags)+i].Tag = tag
+	}
+	return r.Rest, nil
 }
 
 // ReadRows is the inverse of AppendRows.
@@ -54,7 +83,13 @@ func ReadRows(ctx context.Context, notes history.Notes, c *city.City, readings [
 	if err != nil {
 		return nil, err
 	}
-	for le := binary.LittleEndian; len(rows) >= ImportedRowBytes; rows = rows[ImportedRowBytes:] {
+	for le, first := binary.LittleEndian, len(readings); len(rows) >= ImportedRowBytes; {
+		if le.Uint16(rows[8:]) == tagsMark {
+			if rows, err = readTags(rows, readings[first:]); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		second := le.Uint16(rows[12:])
 		r := reading.Reading{
 			Position: grid.Point{X: int32(le.Uint32(rows)), Y: int32(le.Uint32(rows[4:]))}, Speed: reading.Speed(le.Uint16(rows[8:])),
@@ -63,7 +98,7 @@ func ReadRows(ctx context.Context, notes history.Notes, c *city.City, readings [
 		if !c.Grid.Box.Contains(r.Position) || r.Speed > reading.MaxSpeed || int(second) >= c.HistoryBinS || !withKnownClass(r.Attributes).ValidSaved() {
 			return nil, history.ErrMalformed
 		}
-		readings = append(readings, r)
+		readings, rows = append(readings, r), rows[ImportedRowBytes:]
 	}
 	return readings, nil
 }

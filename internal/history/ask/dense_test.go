@@ -41,6 +41,9 @@ func TestBusyCellsAreCountedExactlyForAnyAreaFilterAndPeriod(t *testing.T) {
 		for second := from; second < from+bin; second++ {
 			due = model.Readings(due, second, 0)
 		}
+		for i := 0; i < len(due) && from != first+bin; i++ {
+			due[i].Tag = reading.Tag(due[i].Vehicle % 40 / 38 * (1 + due[i].Vehicle%2))
+		}
 		isLate := func(speed reading.Speed) bool { return from > first && speed%7 == 1 }
 		for _, b := range past.Blocks(v.City, from, from+bin, due) {
 			for _, c := range b.Cells {
@@ -71,14 +74,17 @@ func TestBusyCellsAreCountedExactlyForAnyAreaFilterAndPeriod(t *testing.T) {
 		if n%2 == 1 {
 			q.HeadingDeg, q.Classes = [][]int{nil, nil, {300, 20}, {90, 91}}[n/2%4], [][]string{nil, nil, {"bus", "other"}}[n/2%3]
 		}
+		if n%7 == 3 {
+			q.Tags = []string{"1"}
+		}
 		truth, compiled := must(audit.NewQuery(q, api.Registered{})), must(httpapi.Compile("q", q, v.City))
 		filter, box := truth.Filter(), area.Bounds(compiled.Area)
 		own := slices.DeleteFunc(slices.Clone(all), func(r reading.Reading) bool {
-			return !box.Contains(r.Position) || float64(r.Speed) < 100*q.MinSpeedMPS || !truth.Area.Contains(r.Position) || filter != nil && !filter(r.Position, r.Attributes)
+			return !box.Contains(r.Position) || float64(r.Speed) < 100*q.MinSpeedMPS || !truth.Area.Contains(r.Position) || filter != nil && !filter(r.Position, audit.StatedBy(r))
 		})
 		counted += len(own)
 		headless := slices.DeleteFunc(slices.Clone(all), func(r reading.Reading) bool {
-			return !compiled.NeedsHeading() || r.Attributes.Heading() != reading.NoHeading || !compiled.Classes.Has(r.Attributes.Class()) ||
+			return !compiled.NeedsHeading() || r.Attributes.Heading() != reading.NoHeading || !compiled.Classes.Has(r.Attributes.Class()) || !compiled.Tags.Has(r.Tag) ||
 				!box.Contains(r.Position) || float64(r.Speed) < 100*q.MinSpeedMPS || !truth.Area.Contains(r.Position)
 		})
 		unjudged += len(headless)

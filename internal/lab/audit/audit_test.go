@@ -281,7 +281,7 @@ func TestFiltersMeanWhatTheAPISays(t *testing.T) {
 			if heading != none {
 				a, _ = client.NewAttributes(heading, c.class)
 			}
-			if got := q.Filter()(client.Position{X: c.x, Y: c.y}, a); got != slices.Contains(c.in, heading) {
+			if got := q.Filter()(client.Position{X: c.x, Y: c.y}, Stated{Attributes: a}); got != slices.Contains(c.in, heading) {
 				t.Errorf("%+v: heading %v passes: %v", c, heading, got)
 			}
 		}

@@ -32,7 +32,7 @@ type index struct {
 	starts     []uint32 // by bucket, and one more
 	positions  []client.Position
 	speeds     []client.Speed
-	attributes []client.Attributes
+	attributes []Stated
 	classes    []uint32 // readings of one class count from the same cut-off
 	fastest    client.Speed
 	low, high  point // round the readings
@@ -68,7 +68,7 @@ func (x *index) fill(readings []client.Reading, classes []uint32) {
 		next := &x.starts[x.bucket(readings[i].Position)+1]
 		x.positions[*next] = readings[i].Position
 		x.speeds[*next] = readings[i].Speed
-		x.attributes[*next] = readings[i].Attributes
+		x.attributes[*next] = StatedBy(readings[i])
 		x.classes[*next] = classes[i]
 		*next++
 	}
@@ -80,7 +80,7 @@ func (x *index) mayHold(a *Area) bool {
 }
 
 // count adds the readings in a footprint to counts, by speed from their class's offset on, if they pass the filter or that is nil.
-func (x *index) count(f footprint, filter func(client.Position, client.Attributes) bool, offsets []int, counts []uint32) {
+func (x *index) count(f footprint, filter func(client.Position, Stated) bool, offsets []int, counts []uint32) {
 	for _, r := range f {
 		from, to := x.starts[r.first], x.starts[r.last+1]
 		if r.edges == nil && filter == nil {

@@ -33,9 +33,9 @@ type identity struct {
 
 type entry struct {
 	speed        client.Speed
-	attributes   client.Attributes
+	stated       Stated
 	statuses     acks.Set
-	copiesDiffer bool  // in speed, heading or class, and a sender cannot know which was saved first
+	copiesDiffer bool  // in speed, heading, class or tag, and a sender cannot know which was saved first
 	sentMS       int64 // when its first copy was sent; 0 if that was not recorded
 	ackedMS      int64 // when it was first called saved; Never if that was not recorded
 	aged         bool  // an acknowledgement has stated its age
@@ -85,7 +85,7 @@ func (r *Record) note(sent client.Reading, v client.ReadingStatus, sentMS int64,
 		e.sentMS, e.ackedMS, e.least = sentMS, Never, Never
 	}
 	e.copiesDiffer = e.copiesDiffer || known && id.with(e) != sent
-	e.speed, e.attributes, e.statuses = sent.Speed, sent.Attributes, e.statuses.With(v)
+	e.speed, e.stated, e.statuses = sent.Speed, StatedBy(sent), e.statuses.With(v)
 	change(&e)
 	r.readings[id] = e
 }
@@ -136,7 +136,7 @@ func (r *Record) Unsettled() []client.Reading {
 }
 
 func (id identity) with(e entry) client.Reading {
-	return client.Reading{Vehicle: id.vehicle, Time: id.time, Position: id.position, Speed: e.speed, Attributes: e.attributes}
+	return client.Reading{Vehicle: id.vehicle, Time: id.time, Position: id.position, Speed: e.speed, Attributes: e.stated.Attributes, Tag: e.stated.Tag}
 }
 
 func inOrder(a, b client.Reading) int {

@@ -10,30 +10,31 @@ import (
 // The two kinds of reading that a filter cannot judge.
 const (
 	withoutHeading = iota
-	withoutClass
+	withoutClass   // or without a tag
 	unjudgedKinds
 )
 
-var unjudgedNames = [unjudgedKinds]string{"without_heading", "without_class"}
+var unjudgedNames = [unjudgedKinds]string{"without_heading", "without_class or without_tag"}
 
 // unjudged returns the test for each kind, which is nil if the query can judge all readings by that field.
-func (q *Query) unjudged() (tests [unjudgedKinds]func(client.Position, client.Attributes) bool) {
+func (q *Query) unjudged() (tests [unjudgedKinds]func(client.Position, Stated) bool) {
 	m := q.Asked.Measures
-	headless := func(a client.Attributes) bool {
+	headless := func(a Stated) bool {
 		_, known := a.Heading().Degrees()
 		return !known
 	}
 	if m.HeadingDeg != nil || m.Direction != "" {
-		tests[withoutHeading] = func(_ client.Position, a client.Attributes) bool {
-			return headless(a) && (m.Classes == nil || slices.Contains(m.Classes, a.Class().String()))
+		tests[withoutHeading] = func(_ client.Position, a Stated) bool {
+			return headless(a) && a.hasClass(&m) && a.hasTag(&m)
 		}
 	}
-	if m.Classes != nil && !slices.Contains(m.Classes, "other") {
-		others := *q
-		others.Asked.Classes = []string{"other"}
-		passes := others.Filter()
-		tests[withoutClass] = func(at client.Position, a client.Attributes) bool {
-			return a.Class().String() == "other" && (headless(a) || passes(at, a))
+	if m.Tags != nil || m.Classes != nil && !slices.Contains(m.Classes, "other") {
+		byHeading := *q
+		byHeading.Asked.Classes, byHeading.Asked.Tags = nil, nil
+		passes := byHeading.Filter()
+		tests[withoutClass] = func(at client.Position, a Stated) bool {
+			mayPass := (a.hasClass(&m) || a.Class().String() == "other") && (a.hasTag(&m) || a.Tag.String() == "")
+			return mayPass && !(a.hasClass(&m) && a.hasTag(&m)) && (passes == nil || headless(a) || passes(at, a))
 		}
 	}
 	return tests
@@ -42,7 +43,14 @@ func (q *Query) unjudged() (tests [unjudgedKinds]func(client.Position, client.At
 // verifyUnjudged checks those counts, and that none is told which the query's least count is to hide.
 func (t *tally) verifyUnjudged(q *Query) *Violation {
 	a, least := t.answer, q.Asked.MinCount
-	for kind, said := range [...]int64{a.WithoutHeading, a.WithoutClass} {
+	unstated, misplaced := a.WithoutClass, a.WithoutTag
+	if q.Asked.Tags != nil {
+		unstated, misplaced = misplaced, unstated
+	}
+	if misplaced != 0 {
+		return q.violation(WrongCount, a.EndMS, "has without_class %d and without_tag %d", a.WithoutClass, a.WithoutTag)
+	}
+	for kind, said := range [...]int64{a.WithoutHeading, unstated} {
 		certain, most := t.unjudged[kind], t.unjudged[kind]+t.perhapsUnjudged[kind]
 		var right bool
 		switch withheld := a.Status == api.Withheld; {

@@ -220,7 +220,7 @@ func (c *counter) groupClasses(tallies []tally) {
 }
 
 // countBySpeed counts, for each group, the readings of a query's area that pass a test and its least speed. The rows are valid until the next call.
-func (c *counter) countBySpeed(qc *queryCase, test func(client.Position, client.Attributes) bool) [][]uint32 {
+func (c *counter) countBySpeed(qc *queryCase, test func(client.Position, Stated) bool) [][]uint32 {
 	size := len(c.groups) * c.speedsInRow()
 	c.counts = slices.Grow(c.counts[:0], size)[:size]
 	clear(c.counts)

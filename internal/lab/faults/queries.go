@@ -67,15 +67,16 @@ var measures = []api.Measures{
 	{Weight: api.ByDistance, ThresholdsMPS: []float64{0, 13.889}},
 	{HeadingDeg: []int{90, 270}, ThresholdsMPS: []float64{0, 8.94}},
 	{Classes: []string{"other", "truck"}},
+	{Tags: []string{"0", "2"}},
 }
 
 // addMeasuredQueries registers each of the measures for the whole city and for a drawn area, and some stretches of street by direction.
 func (t *workload) addMeasuredQueries() error {
 	var errs []error
 	for n, m := range measures {
-		box := t.run.city.Grid.Box
-		city := api.Query{Area: geometryOf(box), Quantiles: []float64{0, 0.5, 0.85, 1}, WindowS: windows[n], RefreshS: 1, Epsilon: 0.01 * float64(n), Measures: m}
-		drawn, street := t.model.StadiumQuery(n, traffic.Mix{Window: windows[n]}), t.model.StreetQuery(n, traffic.Mix{Window: windows[n]})
+		box, window := t.run.city.Grid.Box, windows[n%len(windows)]
+		city := api.Query{Area: geometryOf(box), Quantiles: []float64{0, 0.5, 0.85, 1}, WindowS: window, RefreshS: 1, Epsilon: 0.01 * float64(n), Measures: m}
+		drawn, street := t.model.StadiumQuery(n, traffic.Mix{Window: window}), t.model.StreetQuery(n, traffic.Mix{Window: window})
 		drawn.Refresh, drawn.Measures = 1, m
 		street.Refresh, street.Measures.Weight = 1, m.Weight
 		errs = append(errs, t.addStanding(fmt.Sprint("measured-city", n), city, &box),

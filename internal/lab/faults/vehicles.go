@@ -79,6 +79,9 @@ func (v *vehicles) fill(batch *load.StationSecond) {
 			batch.Readings[i].Attributes = 0
 		}
 	}
+	for i := 0; batch.Second%3 == 1 && i < len(batch.Readings); i++ { // and a third for those with tags
+		batch.Readings[i].Tag = client.Tag(batch.Readings[i].Vehicle % 4)
+	}
 	seal := 1000 + v.run.city.GraceMS
 	for i := 0; i < len(batch.Readings); i += stragglerOneIn {
 		batch.ReceivedMS[i] = uint32(seal - 300 + int((batch.Readings[i].Vehicle+uint64(batch.Second))*37%600))

@@ -22,6 +22,15 @@ func attributesOf(r *reading.Reading) reading.Attributes {
 	return reading.AttributesOf(heading, reading.Class(hash>>24%7))
 }
 
+// tagOf makes up a tag, or none. In every fourth second there are none, so that batches and shares of each form meet.
+func tagOf(r *reading.Reading) reading.Tag {
+	if r.Second()%4 == 0 {
+		return reading.NoTag
+	}
+	tag, _ := reading.ParseTag([]string{"", "550", "550", "ACME", "::::::::::::"}[(r.Vehicle^uint64(r.Position.Y))%5])
+	return tag
+}
+
 // withMeasures gives a query some filters, a weight and thresholds. It may also make it a corridor with a direction.
 func (c *cluster) withMeasures(q api.Query) api.Query {
 	q.Measures = api.Measures{
@@ -40,6 +49,10 @@ func (c *cluster) withMeasures(q api.Query) api.Query {
 		q.Direction = pick(c, api.Along, api.Against)
 	}
 	c.tally["queries weighed by "+q.Weight]++
+	if n := c.tally["queries weighed by "+q.Weight]; n%2 == 0 { // without a draw, which would change what each seed does
+		q.Tags = [][]string{{"550"}, {"Acme", "550", "unused", "::::::::::::"}}[n/2%2]
+		c.tally["queries for tags"]++
+	}
 	if q.Direction != "" {
 		c.tally["queries for a direction"]++
 	}
@@ -68,6 +81,8 @@ func compileAreaAndMeasures(row *view.Query, asked api.Query) {
 		class, _ := reading.ParseClass(name)
 		row.Classes = row.Classes.With(class)
 	}
+	row.Tags, err = reading.TagsOf(asked.Tags...)
+	must(err)
 	if asked.Weight == api.ByDistance {
 		row.Weight = reading.ByDistance
 	}
@@ -81,6 +96,9 @@ func compileAreaAndMeasures(row *view.Query, asked api.Query) {
 var measureBugs = []mutants.Bug{
 	bug("no-heading-is-north", "quantile/area", "uint16(sure.First), uint16(sure.Last-sure.First)", "m.least = 0"),
 	bug("a-difference-has-no-attributes", "model/frame", "func (s *Share) With(more *Share) Share {", "more = &Share{Speeds: more.Speeds, X: more.X, Y: more.Y}"),
+	bug("a-reading-without-a-tag-passes", "model/reading", "hasClass, hasTag := f.Classes.Has(c), f.Tags.Has(t)", "hasTag = hasTag || t == NoTag"),
+	bug("a-difference-has-no-tags", "model/frame", "func (s *Share) With(more *Share) Share {", "untagged := *more; untagged.Tags = nil; more = &untagged"),
+	bug("a-compact-share-has-no-tags", "quantile/form", "func(q *query) bool { return q.filter.NeedsTag() })", "withTags = false"),
 	bug("a-compact-share-ignores-bends", "quantile/form", "d.bends = b.bends(i, d.bends[:0])", "d.bends = nil"),
 	bug("an-order-forgets-the-way-of-travel", "quantile/form", "shape: &shape{area: a, against: q.Against}}", "c.shape.against = false"),
 	bug("a-station-weighs-by-time", "quantile/form", "finish := func(epsilon float64, weight reading.Weight) {", "weight = reading.ByTime"),

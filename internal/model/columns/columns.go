@@ -33,6 +33,7 @@ type table struct {
 
 	refusedShare                 numbers[float64]
 	withoutHeading, withoutClass numbers[int64]
+	withoutTag                   numbers[int64]
 	doubt                        texts
 
 	values           lists
@@ -78,6 +79,7 @@ func (t *table) layout() structs {
 		{"thin", &t.thin},
 		{"segment", &t.segment}, {"network_version", &t.version}, {"rows_left", &t.rowsLeft}, {"unmatched", &t.unmatched}, {"close_calls", &t.closeCalls},
 		{"vehicles", &t.vehicles}, {"sampling_cmps", &t.sampledSpeeds}, {"sampling_above", &t.sampledShares},
+		{"without_tag", &t.withoutTag},
 	}
 }
 
@@ -119,6 +121,7 @@ func (t *table) add(a *api.Answer) {
 	t.refusedShare.add(a.RefusedShare, ok || a.Status == api.Empty)
 	t.withoutHeading.add(a.WithoutHeading, complete)
 	t.withoutClass.add(a.WithoutClass, complete)
+	t.withoutTag.add(a.WithoutTag, complete)
 	t.doubt.add(strings.Join(a.Doubt, " "), a.InDoubt())
 	t.cutoff.add(a.CutoffMS, complete)
 	t.final.add(a.Final, complete)
@@ -222,7 +225,7 @@ func (t *table) read(i int, a *api.Answer, memory *blocks) {
 		Status: api.OK, Generation: t.generation.values[i], StartMS: t.start.values[i], EndMS: t.end.values[i],
 		Epsilon: t.epsilon.values[i], Error: t.error.values[i], Count: uint64(t.count.values[i]), MeanMPS: answer.Mean(t.mean.values[i]).MPS(),
 		Observed: t.observed.values[i], Refused: uint64(t.refused.values[i]), SilentStations: int(t.silent.values[i]),
-		RefusedShare: t.refusedShare.values[i], WithoutHeading: t.withoutHeading.values[i], WithoutClass: t.withoutClass.values[i],
+		RefusedShare: t.refusedShare.values[i], WithoutHeading: t.withoutHeading.values[i], WithoutClass: t.withoutClass.values[i], WithoutTag: t.withoutTag.values[i],
 		CutoffMS: t.cutoff.values[i], Final: t.final.at(i), Thin: t.thin.at(i), Vehicles: uint32(t.vehicles.values[i]), Sampling: t.readSampling(i, memory),
 		Covered: t.covered.values[i], FirstEndMS: t.firstEnd.values[i], Reason: string(t.reason.at(i)),
 	}

@@ -43,6 +43,7 @@ func anyAnswer(random *rand.Rand) api.Answer {
 		a.Status, a.Observed, a.Refused, a.SilentStations, a.CutoffMS = api.Withheld, 0.25, 1<<40, 3, 7
 	case 3:
 		a.Status, a.Count, a.Standing, a.Final = api.Empty, 1<<40, new(1.0), true
+		a.WithoutTag = 7
 		a.RefusedShare, a.WithoutHeading, a.WithoutClass, a.Doubt = 0.5, 1<<41, api.NotKnown, []string{api.DoubtRefused, api.DoubtWithoutHeading}
 	case 4:
 		s := api.Share{SpeedMPS: 13.89, Share: random.Float64()}

@@ -6,11 +6,16 @@ import (
 	"testing"
 	"testing/quick"
 
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
 // fill gives every field a random value, so that one which is added to a query and not to its record is noticed.
 func fill(v reflect.Value, random *rand.Rand) {
+	if tags, ok := v.Addr().Interface().(*reading.Tags); ok {
+		*tags, _ = reading.TagsOf([]string{"550", "acme"}[:random.Intn(3)]...)
+		return
+	}
 	switch v.Kind() {
 	case reflect.Pointer:
 		v.Set(reflect.New(v.Type().Elem()))

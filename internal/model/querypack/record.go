@@ -45,12 +45,18 @@ func (c *coder) query(q *view.Query) {
 	if changed {
 		c.change(q.Changed)
 	}
-	if c.reading && len(c.data) > 0 || q.Continues.Key != 0 || q.Network != "" {
+	if c.reading && len(c.data) > 0 || q.Continues.Key != 0 || q.Network != "" || q.NeedsTag() {
 		number(c, &q.Continues.Key)
 		number(c, &q.Continues.Since)
 	}
-	if c.reading && len(c.data) > 0 || q.Network != "" {
+	if c.reading && len(c.data) > 0 || q.Network != "" || q.NeedsTag() {
 		c.string(&q.Network)
+	}
+	if c.reading && len(c.data) > 0 || q.NeedsTag() {
+		names := c.bytes([]byte(q.Tags.String()))
+		if c.reading && q.Tags.UnmarshalBinary(names) != nil {
+			c.fail()
+		}
 	}
 }
 

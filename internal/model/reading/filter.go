@@ -7,21 +7,47 @@ type Filter struct {
 	Headings Headings `cbor:",omitzero"`
 	Classes  Classes  `cbor:",omitempty"`
 	Weight   Weight   `cbor:",omitempty"`
+	Tags     Tags     `cbor:",omitzero"`
 }
 
 // KeepsAll reports whether the filter leaves no reading out, and counts each once.
 func (f Filter) KeepsAll() bool { return f == Filter{} }
 
-// OfAttributes returns the part of the filter that looks at headings and classes.
-func (f Filter) OfAttributes() Filter { return Filter{Headings: f.Headings, Classes: f.Classes} }
+// OfAttributes returns the part of the filter that looks at headings, classes and tags.
+func (f Filter) OfAttributes() Filter {
+	return Filter{Headings: f.Headings, Classes: f.Classes, Tags: f.Tags}
+}
 
-// ReadsAttributes reports whether the filter depends on a reading's heading or class.
-func (f Filter) ReadsAttributes() bool { return f.Classes != 0 || f.Headings.First != NoHeading }
+// ReadsAttributes reports whether the filter depends on a reading's heading, class or tag.
+func (f Filter) ReadsAttributes() bool {
+	return f.Classes != 0 || f.Headings.First != NoHeading || f.NeedsTag()
+}
+
+// A Verdict is what a filter makes of a reading's class and tag.
+type Verdict uint8
+
+const (
+	RuledOut Verdict = iota // by a class or a tag that it states
+	Unstated                // it is left out only for lack of one
+	Passes
+)
+
+// Judge returns the verdict on a reading.
+func (f *Filter) Judge(c Class, t Tag) Verdict {
+	hasClass, hasTag := f.Classes.Has(c), f.Tags.Has(t)
+	switch {
+	case hasClass && hasTag:
+		return Passes
+	case (hasClass || c == Other) && (hasTag || t == NoTag):
+		return Unstated
+	}
+	return RuledOut
+}
 
 // Unjudged counts the readings of an area that a filter leaves out only for what they do not state. None is in both counts.
 type Unjudged struct {
-	Heading uint64 // they pass its least speed and its classes, and have no heading
-	Class   uint64 // they are of the class Other, pass its least speed, and have no heading that it rules out
+	Heading uint64 // they pass its least speed, classes and tags, and have no heading
+	Class   uint64 // they lack a class or a tag, so that their verdict is Unstated, pass its least speed, and have no heading that it rules out
 }
 
 // Add counts others too.
@@ -71,3 +97,6 @@ func (f *Filter) NeedsHeading() bool { return !f.Headings.Has(NoHeading) }
 
 // NeedsClass reports whether the filter passes no reading that lacks one.
 func (f *Filter) NeedsClass() bool { return f.Classes != 0 && f.Classes.With(Other) != f.Classes }
+
+// NeedsTag reports whether the filter passes no reading that lacks one.
+func (f *Filter) NeedsTag() bool { return !f.Tags.IsZero() }

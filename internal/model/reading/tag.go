@@ -1,8 +1,13 @@
 package reading
 
 import (
+	"cmp"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"unique"
 )
 
 // A Tag is the office's own name for a reading's route, fleet or supplier.
@@ -46,6 +51,15 @@ func ParseTag[Text string | []byte](name Text) (Tag, error) {
 	return tag, nil
 }
 
+// UnmarshalText is ParseTag, for flags.
+func (t *Tag) UnmarshalText(name []byte) (err error) {
+	*t, err = ParseTag(name)
+	return err
+}
+
+// MarshalText returns the name.
+func (t Tag) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
 // Valid reports whether the tag has a name, or is NoTag.
 func (t Tag) Valid() bool { return t <= MaxTag }
 
@@ -58,4 +72,68 @@ func (t Tag) String() string {
 		name[at] = tagDigits[(t-1)%tagBase]
 	}
 	return string(name[at:])
+}
+
+// Tags is a set of tags, which can be compared with ==. The zero value has all, and NoTag too.
+type Tags struct {
+	sorted unique.Handle[string] // eight bytes for each
+}
+
+// TagsOf returns the set of some names, none of which may be empty. No names give the zero value.
+func TagsOf(names ...string) (Tags, error) {
+	list := make([]Tag, len(names))
+	for i, name := range names {
+		tag, err := ParseTag(name)
+		if tag == NoTag {
+			return Tags{}, cmp.Or(err, errors.New("a tag cannot be empty"))
+		}
+		list[i] = tag
+	}
+	if len(list) == 0 {
+		return Tags{}, nil
+	}
+	slices.Sort(list)
+	sorted, _ := binary.Append(nil, binary.LittleEndian, slices.Compact(list))
+	return Tags{unique.Make(string(sorted))}, nil
+}
+
+// IsZero reports whether the set has all tags.
+func (s Tags) IsZero() bool { return s == Tags{} }
+
+func tagAt(sorted string, i int) Tag {
+	return Tag(binary.LittleEndian.Uint64([]byte(sorted[8*i:][:8])))
+}
+
+// Has reports whether a tag is in the set.
+func (s Tags) Has(t Tag) bool {
+	if s.IsZero() {
+		return true
+	}
+	sorted, first := s.sorted.Value(), 0
+	for n := len(sorted) / 8; n > 1; n -= n / 2 {
+		if tagAt(sorted, first+n/2) <= t {
+			first += n / 2
+		}
+	}
+	return tagAt(sorted, first) == t
+}
+
+// Names returns the arguments of TagsOf: each once, in small letters, and the shorter first.
+func (s Tags) Names() (names []string) {
+	for i := 0; !s.IsZero() && i < len(s.sorted.Value())/8; i++ {
+		names = append(names, tagAt(s.sorted.Value(), i).String())
+	}
+	return names
+}
+
+// String returns the names with spaces between them.
+func (s Tags) String() string { return strings.Join(s.Names(), " ") }
+
+// MarshalBinary returns the String.
+func (s Tags) MarshalBinary() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalBinary is the inverse of MarshalBinary.
+func (s *Tags) UnmarshalBinary(names []byte) (err error) {
+	*s, err = TagsOf(strings.Fields(string(names))...)
+	return err
 }

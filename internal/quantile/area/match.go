@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
@@ -54,8 +55,17 @@ func (m *Match) counts(a reading.Attributes, x, y uint16, box *timebox.Box) bool
 	return uint16(h)-m.sureFirst <= m.sureSpan || box.Spend(m.bend.Steps()) && m.course.Headings(m.bend, x, y).Has(h)
 }
 
-// Append appends the speeds of those readings whose attributes match, which must be neither zero nor by a course. The list must have room for all.
-func (m *Match) Append(list, speeds []reading.Speed, attributes []reading.Attributes) []reading.Speed {
+// Append appends the speeds of a share's readings that have some tags and match. The match must not be by a course. The list must have room for all.
+func (m *Match) Append(list []reading.Speed, s *frame.Share, tags reading.Tags) []reading.Speed {
+	speeds, attributes := s.Speeds, s.Attributes
+	if !tags.IsZero() {
+		for i, tag := range s.Tags {
+			if tags.Has(tag) && (m.classes == 0 || m.maybe(s.AttributesAt(i)) == 1) {
+				list = append(list, speeds[i])
+			}
+		}
+		return list
+	}
 	if len(attributes) == 0 {
 		return append(list, speeds[:len(speeds)*int(m.maybe(0))]...)
 	}

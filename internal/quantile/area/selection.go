@@ -22,8 +22,9 @@ type Selection struct {
 
 	jobs   []job
 	points int
-	buffer []reading.Speed // for the speeds of the moving readings that are taken
-	kept   []reading.Speed // for the speeds that indexes have selected already
+	buffer []reading.Speed      // for the speeds of the moving readings that are taken
+	kept   []reading.Speed      // for the speeds that indexes have selected already
+	marked []reading.Attributes // for byTags
 	progress
 }
 
@@ -52,15 +53,46 @@ func (s *Selection) Add(c Clip, speeds []reading.Speed, x, y []uint16) {
 	s.AddMatching(c, &frame.Share{Speeds: speeds, X: x, Y: y}, 0, len(speeds), &reading.Filter{}, nil, nil)
 }
 
-// AddMatching adds those of a share's readings from first up to end that have a filter's headings and classes.
+// AddMatching adds those of a share's readings from first up to end that have a filter's headings, classes and tags.
 // Unless bend is nil, they must follow a course in place of those headings.
 func (s *Selection) AddMatching(c Clip, share *frame.Share, first, end int, f *reading.Filter, course *Course, bend *Bend) {
-	s.add(c, share, first, end, f, course, bend, false)
+	if f.NeedsTag() {
+		s.byTags(c, share, first, end, f, course, bend, reading.Passes, false)
+	} else {
+		s.add(c, share, first, end, f, course, bend, false)
+	}
 }
 
-// AddHeadless is AddMatching for the readings of some classes that have no heading.
-func (s *Selection) AddHeadless(c Clip, share *frame.Share, first, end int, classes reading.Classes) {
-	s.add(c, share, first, end, &reading.Filter{Classes: classes}, nil, nil, true)
+// AddJudged is AddMatching for the readings that get some verdict other than RuledOut.
+// If headless, it takes those without a heading, in place of those with the filter's.
+func (s *Selection) AddJudged(c Clip, share *frame.Share, first, end int, f *reading.Filter, course *Course, bend *Bend, v reading.Verdict, headless bool) {
+	switch {
+	case f.NeedsTag():
+		s.byTags(c, share, first, end, f, course, bend, v, headless)
+	case v == reading.Unstated:
+		s.add(c, share, first, end, &reading.Filter{Headings: f.Headings, Classes: reading.Classes(0).With(reading.Other)}, course, bend, headless)
+	default:
+		s.add(c, share, first, end, f, course, bend, headless)
+	}
+}
+
+// byTags is AddJudged for a filter with tags. The vector instructions know only classes, so one class marks the readings that get the verdict.
+func (s *Selection) byTags(c Clip, share *frame.Share, first, end int, f *reading.Filter, course *Course, bend *Bend, v reading.Verdict, headless bool) {
+	const mark = reading.Car
+	list := frame.Share{Speeds: share.Speeds[first:end], X: share.X[first:end], Y: share.Y[first:end]}
+	if len(share.Tags) > 0 || v != reading.Passes {
+		start := len(s.marked)
+		s.marked = slices.Grow(s.marked, end-first+batch)
+		for i := first; i < end; i++ {
+			a, class := share.AttributesAt(i), reading.Other
+			if f.Judge(a.Class(), share.TagAt(i)) == v {
+				class = mark
+			}
+			s.marked = append(s.marked, reading.AttributesOf(a.Heading(), class))
+		}
+		list.Attributes = s.marked[start:]
+	}
+	s.add(c, &list, 0, end-first, &reading.Filter{Headings: f.Headings, Classes: reading.Classes(0).With(mark)}, course, bend, headless)
 }
 
 func (s *Selection) add(c Clip, share *frame.Share, first, end int, f *reading.Filter, course *Course, bend *Bend, headless bool) {
@@ -156,7 +188,7 @@ func (s *Selection) SelectAll() (moving []reading.Speed, stopped int) {
 	}
 	s.prepare()
 	s.run()
-	s.jobs, s.kept, s.points = s.jobs[:0], s.kept[:0], 0
+	s.jobs, s.kept, s.marked, s.points = s.jobs[:0], s.kept[:0], s.marked[:0], 0
 	return s.buffer[:s.moving], s.taken - s.moving
 }
 

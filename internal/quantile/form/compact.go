@@ -31,7 +31,7 @@ func index(b bool) int {
 
 func (e *encoder) compact(b *batch, divisions []division) {
 	withAttributes := slices.ContainsFunc(b.order.queries, func(q *query) bool { return q.filter.ReadsAttributes() || q.course != nil })
-	withCohorts := b.needCohorts()
+	withCohorts, withTags := b.needCohorts(), slices.ContainsFunc(b.order.queries, func(q *query) bool { return q.filter.NeedsTag() })
 	for i, d := range divisions {
 		s := &b.shares[i]
 		if !e.Bit(&e.faces.occupied, len(s.Speeds) > 0) {
@@ -47,7 +47,11 @@ func (e *encoder) compact(b *batch, divisions []division) {
 			}
 		}
 		e.attributes(stoppedByFace(s.Attributes, d.labels[:stopped]), withAttributes, withCohorts[i])
-		e.tags(stoppedByFace(s.Tags, d.labels[:stopped]))
+		if withTags {
+			e.tags(stoppedByFace(s.Tags, d.labels[:stopped]))
+		} else {
+			e.tags(nil)
+		}
 	}
 }
 

@@ -49,6 +49,10 @@ func measuredQuery(t *testing.T, m *traffic.Model, n int) (api.Query, *view.Quer
 	if n >= 64 && n%8 != 1 { // These cannot judge the class other.
 		q.Measures.Classes, row.Classes = []string{"car", "bus"}, reading.Classes(0).With(reading.Car).With(reading.Bus)
 	}
+	if n%11 < 3 {
+		q.Measures.Tags = []string{"1", "acme"}
+		row.Tags, _ = reading.TagsOf(q.Measures.Tags...)
+	}
 	if n%5 < 2 {
 		q.Measures.Weight, row.Weight = api.ByDistance, reading.ByDistance
 	}
@@ -68,6 +72,9 @@ func answerFrom(q *view.Query, panes ...sketch.Pane) api.Answer {
 	w.Answer(&q.Spec, &from)
 	a := api.Answer{Status: []string{api.OK, api.Empty}[from.Status], EndMS: 1000, Count: from.Count, Error: from.Error, MeanMPS: from.Mean.MPS()}
 	a.WithoutHeading, a.WithoutClass = int64(from.Unjudged.Heading), int64(from.Unjudged.Class)
+	if q.NeedsTag() {
+		a.WithoutClass, a.WithoutTag = 0, a.WithoutClass
+	}
 	for i, v := range from.Values {
 		a.Values = append(a.Values, api.Value{Quantile: q.Quantiles[i], SpeedMPS: v.Speed.MPS(), LowMPS: v.Low.MPS(), HighMPS: v.High.MPS()})
 	}
@@ -97,6 +104,10 @@ func TestFiltersAndWeightsAreExactInEveryForm(t *testing.T) {
 		}
 		if i%4 == 0 && cell%5 != 2 {
 			r.Attributes = reading.AttributesOf(r.Attributes.Heading(), reading.Other)
+		}
+		if cell%3 > 0 {
+			r.Tag = reading.Tag(i % 3)
+			s.Tags = append(s.Tags, r.Tag)
 		}
 		if readings[i] = r; cell%5 == 0 {
 			readings[i].Attributes = 0

@@ -49,6 +49,7 @@ type batch struct {
 
 	taken      []uint32             // a buffer
 	attributes []reading.Attributes // the memory of that column, which is empty if no reading has any
+	tags       []reading.Tag        // likewise
 }
 
 // reset prepares to count the readings of a range of tiles in starts[2:].
@@ -59,7 +60,7 @@ func (b *batch) reset(t *Tiling, firstTile, lastTile uint32) {
 }
 
 // makeRoom follows the counting. Each tile's readings must then be placed from starts[1:] on, moving that along.
-func (b *batch) makeRoom(hasAttributes bool) (next []uint32) {
+func (b *batch) makeRoom(hasAttributes, hasTags bool) (next []uint32) {
 	total := uint32(0)
 	for i, n := range b.starts {
 		total += n
@@ -71,18 +72,24 @@ func (b *batch) makeRoom(hasAttributes bool) (next []uint32) {
 		b.attributes = extended(b.attributes[:0], n)
 		b.Attributes = b.attributes
 	}
+	b.Tags = nil
+	if hasTags {
+		b.tags = append(b.tags[:0], make([]reading.Tag, n)...)
+		b.Tags = b.tags
+	}
 	return b.starts[1:]
 }
 
 // load takes the readings of some shares whose ages, counted from the newest second of arrival, lie in a range.
 func (b *batch) load(t *Tiling, delayed []Delayed, youngest, oldest reading.Second) {
-	firstTile, lastTile, hasAttributes := uint32(math.MaxUint32), uint32(0), false
+	firstTile, lastTile, hasAttributes, hasTags := uint32(math.MaxUint32), uint32(0), false, false
 	b.last = 0
 	for _, d := range delayed {
 		b.last = max(b.last, d.Arrival)
 		for i := range d.Shares {
 			leaf := t.leaves[d.Shares[i].Cell]
 			firstTile, lastTile, hasAttributes = min(firstTile, leaf), max(lastTile, leaf), hasAttributes || len(d.Shares[i].Attributes) > 0
+			hasTags = hasTags || len(d.Shares[i].Tags) > 0
 		}
 	}
 	b.reset(t, firstTile, lastTile)
@@ -102,7 +109,7 @@ func (b *batch) load(t *Tiling, delayed []Delayed, youngest, oldest reading.Seco
 			b.starts[t.leaves[s.Cell]-b.firstTile+2] += n
 		}
 	}
-	next := b.makeRoom(hasAttributes)
+	next := b.makeRoom(hasAttributes, hasTags)
 	b.Ages = extended(b.Ages[:0], len(b.Speeds))
 	for _, d := range delayed {
 		older := uint32(b.last - d.Arrival)
@@ -118,6 +125,9 @@ func (b *batch) load(t *Tiling, delayed []Delayed, youngest, oldest reading.Seco
 			for j, age := range s.Ages {
 				b.taken[n] = uint32(j)
 				n += within(uint32(age)+older, least, span)
+			}
+			for i := 0; i < int(n) && len(s.Tags) > 0; i++ {
+				b.Tags[int(*at)+i] = s.Tags[b.taken[i]]
 			}
 			for _, j := range b.taken[:n] {
 				b.Speeds[*at], b.X[*at], b.Y[*at], b.Ages[*at] = s.Speeds[j], s.X[j], s.Y[j], s.Ages[j]+uint16(older)
@@ -148,6 +158,9 @@ func (b *batch) copyAll(at uint32, s *frame.Share, older uint16) uint32 {
 	}
 	if b.Attributes != nil {
 		clear(b.Attributes[at:][copy(b.Attributes[at:], s.Attributes):n])
+	}
+	if b.Tags != nil {
+		copy(b.Tags[at:], s.Tags)
 	}
 	return uint32(n)
 }

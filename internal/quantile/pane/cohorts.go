@@ -30,7 +30,8 @@ func (c *cohortCounter) add(clip area.Clip, s *frame.Share, first, end int, f *r
 	for ; first < end && len(s.Attributes) > 0; first += len(area.Ordinals) {
 		n := min(end-first, len(area.Ordinals))
 		speeds, attributes := s.Speeds[first:][:n], s.Attributes[first:][:n]
-		c.numbered = frame.Share{Speeds: area.Ordinals[:n], X: s.X[first:][:n], Y: s.Y[first:][:n], Attributes: attributes}
+		c.numbered = rowsOf(s, first, first+n)
+		c.numbered.Speeds = area.Ordinals[:n]
 		c.selection.AddMatching(clip, &c.numbered, 0, n, f, course, bend)
 		taken, _ := c.selection.SelectAll()
 		for _, ordinal := range taken {

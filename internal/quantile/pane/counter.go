@@ -47,12 +47,15 @@ func (c *Counter) Count(p *Pile, q *Query, box *timebox.Box) sketch.Totals {
 func (c *Counter) CountAlone(t *Tiling, q *Query, outline *Outline, appendSlices func([]Slice, Patch) []Slice, box *timebox.Box) sketch.Totals {
 	c.Reset(0)
 	rest, ends := &c.rest, c.restEnds[:0]
-	*rest = Young{readings: rest.readings[:0], tiles: rest.tiles[:0]}
+	*rest = Young{readings: rest.readings[:0], tiles: rest.tiles[:0], tags: rest.tags[:0]}
 	for i, patch := range outline.Patches {
 		c.list = appendSlices(c.list[:0], patch)
 		c.sift(&outline.uses[i])
 		clear(c.list)
 		ends = append(ends, uint32(len(rest.tiles)))
+	}
+	if len(rest.tags) > 0 {
+		rest.tags = append(rest.tags, make([]reading.Tag, len(rest.tiles)-len(rest.tags))...)
 	}
 	c.restEnds = ends
 	c.AllowUpTo(rest.fastest)
@@ -97,6 +100,12 @@ func (c *Counter) sift(use *patchUse) {
 	readings, tiles := extended(rest.readings, all), extended(rest.tiles, all)
 	for _, s := range c.list {
 		from := s.young.tiles[s.first:s.end]
+		for i, at := 0, n; i < len(from) && len(s.young.tags) > 0; i++ {
+			if use.byTile[from[i]%patchTiles] == clippedCell {
+				rest.tags = withTag(rest.tags, at+1, at, s.young.tags[int(s.first)+i])
+				at++
+			}
+		}
 		for i, r := range s.young.readings[s.first:s.end] {
 			how := use.byTile[from[i]%patchTiles]
 			counts[r.speed&mask] += uint32(how & innerCell)

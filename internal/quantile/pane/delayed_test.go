@@ -23,6 +23,9 @@ func delayedOf(g *grid.Grid, readings []reading.Reading, oldest int) []frame.Sha
 	for i := range shares {
 		for j := range shares[i].Speeds {
 			shares[i].Ages = append(shares[i].Ages, uint16(1+random.IntN(1+random.IntN(oldest))))
+			if i%3 > 0 {
+				shares[i].Tags = append(shares[i].Tags, reading.Tag(j%3))
+			}
 			if random.IntN(10) == 0 {
 				shares[i].Attributes[j] &= []reading.Attributes{0, 7, ^reading.Attributes(7)}[random.IntN(3)]
 			}
@@ -38,6 +41,7 @@ func ofAges(shares []frame.Share, youngest, oldest reading.Second) (some []frame
 		for i, age := range s.Ages {
 			if youngest <= reading.Second(age) && reading.Second(age) <= oldest {
 				kept.Speeds, kept.X, kept.Y, kept.Attributes = append(kept.Speeds, s.Speeds[i]), append(kept.X, s.X[i]), append(kept.Y, s.Y[i]), append(kept.Attributes, s.Attributes[i])
+				kept.Tags = append(kept.Tags, s.TagAt(i))
 			}
 		}
 		some = append(some, kept)
@@ -56,6 +60,9 @@ func exactQueries(m *traffic.Model, g *grid.Grid) (queries []*Query) {
 		if n%5 == 4 {
 			row, row.Headings = rowOf(m.StreetQuery(n, traffic.Mix{}), n), reading.Headings{}
 			row.Classes = filters[n%len(filters)].Classes
+		}
+		if n%3 == 1 {
+			row.Tags, _ = reading.TagsOf("1")
 		}
 		row.Epsilon = 0
 		queries = append(queries, Compile(g, row, nil))

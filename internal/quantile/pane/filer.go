@@ -88,10 +88,8 @@ type picker struct {
 // next notes that a list of the batch is about to be added, and returns it with ordinals in place of speeds.
 func (p *picker) next(b *batch, first, end int, list *frame.Share) *frame.Share {
 	p.firsts = append(p.firsts, first)
-	list.Speeds, list.X, list.Y = area.Ordinals[:end-first], b.X[first:end], b.Y[first:end]
-	if b.Attributes != nil {
-		list.Attributes = b.Attributes[first:end]
-	}
+	*list = rowsOf(&b.Share, first, end)
+	list.Speeds = area.Ordinals[:end-first]
 	return list
 }
 
@@ -115,15 +113,14 @@ func (f *filer) add(b *batch, q *Query, first, end int, clip area.Clip, bend *ar
 			continue
 		}
 		o := q.needs & omissionsIn(&b.Share, first, to)
-		others := reading.Filter{Headings: q.Filter.Headings, Classes: reading.Classes(0).With(reading.Other)}
 		if o&noHeading != 0 {
-			f.headless.AddHeadless(clip, f.headless.next(b, first, to, &list), 0, to-first, q.Filter.Classes)
+			f.headless.AddJudged(clip, f.headless.next(b, first, to, &list), 0, to-first, &q.Filter, nil, nil, reading.Passes, true)
 		}
-		if o&noClass != 0 {
-			f.classless.AddMatching(clip, f.classless.next(b, first, to, &list), 0, to-first, &others, q.course, bend)
+		if o&noClassOrTag != 0 {
+			f.classless.AddJudged(clip, f.classless.next(b, first, to, &list), 0, to-first, &q.Filter, q.course, bend, reading.Unstated, false)
 		}
-		if o == noHeading|noClass {
-			f.classless.AddHeadless(clip, f.classless.next(b, first, to, &list), 0, to-first, others.Classes)
+		if o&noHeading != 0 && o&noClassOrTag != 0 {
+			f.classless.AddJudged(clip, f.classless.next(b, first, to, &list), 0, to-first, &q.Filter, nil, nil, reading.Unstated, true)
 		}
 	}
 }

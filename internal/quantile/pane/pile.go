@@ -1,6 +1,8 @@
 package pane
 
 import (
+	"slices"
+
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/parallel"
 	"github.com/gridline/gridline/internal/quantile/prefetch"
@@ -25,12 +27,12 @@ const leastTallied = 600
 // Len is the number of readings.
 func (p *Pile) Len() int { return len(p.Speeds) }
 
-// Load takes the slices that appendSlices gives for each of some patches, which are in order. It leaves out the attributes unless they are wanted.
+// Load takes the slices that appendSlices gives for each of some patches, which are in order. It leaves out the attributes and tags unless they are wanted.
 func (p *Pile) Load(t *Tiling, patches []Patch, appendSlices func([]Slice, Patch) []Slice, attributes bool, workers int) {
 	p.slices, p.tallies, p.fastest = extended(p.slices[:0], len(patches)), p.tallies[:0], 0
 	if len(patches) == 0 {
 		p.reset(t, 0, 0)
-		p.makeRoom(false)
+		p.makeRoom(false, false)
 		return
 	}
 	p.reset(t, uint32(patches[0])*patchTiles, uint32(patches[len(patches)-1]+1)*patchTiles-1)
@@ -48,7 +50,7 @@ func (p *Pile) Load(t *Tiling, patches []Patch, appendSlices func([]Slice, Patch
 		p.slices[i] = appendSlices(p.slices[i][:0], patches[i])
 		fastest[i] = countTiles((*[patchTiles]uint32)(p.starts[2+offset:]), p.slices[i])
 	})
-	next := p.makeRoom(attributes)
+	next := p.makeRoom(attributes, attributes && slices.ContainsFunc(p.slices, anyTags))
 	eachPatch(func(i, offset int) {
 		p.place((*[patchTiles]uint32)(next[offset:]), p.slices[i])
 		clear(p.slices[i])
@@ -56,6 +58,10 @@ func (p *Pile) Load(t *Tiling, patches []Patch, appendSlices func([]Slice, Patch
 	for _, speed := range fastest {
 		p.fastest = max(p.fastest, speed)
 	}
+}
+
+func anyTags(list []Slice) bool {
+	return slices.ContainsFunc(list, func(s Slice) bool { return len(s.young.tags) > 0 })
 }
 
 func countTiles(counts *[patchTiles]uint32, list []Slice) (fastest reading.Speed) {
@@ -77,12 +83,15 @@ func (p *Pile) place(next *[patchTiles]uint32, list []Slice) {
 	for n, s := range list {
 		soon := list[min(n+ahead, len(list)-1)]
 		prefetch.Start(soon.young.readings[soon.first:soon.end])
-		tiles := s.young.tiles[s.first:s.end]
+		tiles, tagged := s.young.tiles[s.first:s.end], p.Tags != nil && len(s.young.tags) > 0
 		for i, r := range s.young.readings[s.first:s.end] {
 			at := next[tiles[i]%patchTiles]
 			speeds[at], x[at], y[at], next[tiles[i]%patchTiles] = r.speed, r.x, r.y, at+1
 			if attributes != nil {
 				attributes[at] = r.attributes
+				if tagged {
+					p.Tags[at] = s.young.tags[int(s.first)+i]
+				}
 			}
 		}
 	}

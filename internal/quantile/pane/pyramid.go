@@ -181,7 +181,7 @@ func (p *pyramid) joinShares(first, last, depth int) contents {
 		if p.filter.ReadsAttributes() {
 			var m area.Match
 			m.Set(&p.filter, nil, nil)
-			speeds = m.Append(p.buffer[p.offsetOf(depth, first):][:0], speeds, p.shares[first].Attributes)
+			speeds = m.Append(p.buffer[p.offsetOf(depth, first):][:0], &p.shares[first], p.filter.Tags)
 		}
 		stopped := sketch.Below(speeds, 1)
 		return contents{moving: speeds[stopped:], stopped: stopped, sum: sketch.SumOf(speeds[stopped:])}

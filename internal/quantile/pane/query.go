@@ -79,9 +79,9 @@ func (q *Query) clipOf(b borderCell) (area.Clip, *area.Bend, reading.Headings) {
 	return q.course.Clip(bend), bend, bend.Maybe
 }
 
-// readsSectors reports whether the query asks for a direction, and has no use for the order of a share's speeds.
+// readsSectors reports whether the query asks for a direction, and has no use for the order of a share's speeds or for its tags.
 func (q *Query) readsSectors() bool {
-	return (q.course != nil || q.Filter.Headings.First != reading.NoHeading) && q.Filter.MinSpeed == 0
+	return (q.course != nil || q.Filter.Headings.First != reading.NoHeading) && q.Filter.MinSpeed == 0 && !q.Filter.NeedsTag()
 }
 
 // A Subject is an area and a filter. Queries with the same subject count the same readings each second.

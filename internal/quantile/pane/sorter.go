@@ -36,14 +36,31 @@ func (s *sorter) release() {
 	sorters.Put(s)
 }
 
+// rowsOf returns some of a share's readings, without their ages.
 func rowsOf(s *frame.Share, from, to int) frame.Share {
-	return frame.Share{Cell: s.Cell, Speeds: s.Speeds[from:to], X: s.X[from:to], Y: s.Y[from:to], Attributes: s.Attributes[from:to]}
+	rows := frame.Share{Cell: s.Cell, Speeds: s.Speeds[from:to], X: s.X[from:to], Y: s.Y[from:to]}
+	if len(s.Attributes) > 0 {
+		rows.Attributes = s.Attributes[from:to]
+	}
+	if len(s.Tags) > 0 {
+		rows.Tags = s.Tags[from:to]
+	}
+	return rows
+}
+
+// withTag returns a column in which a reading has a tag. The column stays empty until one needs it, and then has a length.
+func withTag(column []reading.Tag, length, at int, tag reading.Tag) []reading.Tag {
+	if tag != reading.NoTag {
+		column = append(column, make([]reading.Tag, max(0, length-len(column)))...)
+		column[at] = tag
+	}
+	return column
 }
 
 func extended[T any](list []T, by int) []T { return slices.Grow(list, by)[:len(list)+by] }
 
 // makeShares makes shares of the rows, whose bins are numbered below a bound.
-func (s *sorter) makeShares(cell grid.Cell, bins int) {
+func (s *sorter) makeShares(cell grid.Cell, tag reading.Tag, bins int) {
 	s.sortBySpeed()
 	c, n := &s.columns, len(s.rows)
 	start := len(c.Speeds)
@@ -61,7 +78,11 @@ func (s *sorter) makeShares(cell grid.Cell, bins int) {
 	}
 	for bin, end := range s.ends {
 		if start < end {
-			s.shares[bin] = append(s.shares[bin], rowsOf(c, start, end))
+			share := rowsOf(c, start, end)
+			if tag != reading.NoTag {
+				share.Tags = slices.Repeat([]reading.Tag{tag}, end-start)
+			}
+			s.shares[bin] = append(s.shares[bin], share)
 		}
 		start = end
 	}

@@ -18,6 +18,9 @@ const hashBits, indexBits = 18, 24
 func placeOf(q *Query) uint64 {
 	f := q.Filter
 	filter := uint64(f.MinSpeed)<<48 | uint64(f.Headings.First)<<32 | uint64(f.Headings.Last)<<16 | uint64(f.Classes)<<8 | uint64(f.Weight)
+	for _, c := range []byte(f.Tags.String()) {
+		filter = filter*31 + uint64(c)
+	}
 	hash := (binary.LittleEndian.Uint64(q.areaSum[:]) ^ filter) * 0x9e3779b97f4a7c15 >> (64 - hashBits)
 	return (uint64(q.extent.number)<<hashBits | hash) << indexBits
 }

@@ -161,7 +161,7 @@ func (t *Tally[B]) addSorted(b *past.Block, home *surveyedHome) {
 	for _, c := range b.Cells {
 		if _, needed := slices.BinarySearch(home.cells, c.Cell); needed {
 			sorter.rows = t.choose(sorter.rows[:0], b, c, home.bounds.Box)
-			sorter.makeShares(c.Cell, len(t.bins))
+			sorter.makeShares(c.Cell, c.Tag, len(t.bins))
 		}
 	}
 	for bin, shares := range sorter.shares {

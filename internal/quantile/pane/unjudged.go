@@ -1,6 +1,7 @@
 package pane
 
 import (
+	"slices"
 	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/frame"
@@ -11,7 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A query with a direction or classes also counts the readings of its area that it leaves out only for what they do not state.
+// A query with a direction, classes or tags also counts the readings of its area that it leaves out only for what they do not state.
 // That takes a second clip of a share, so it is done only for the shares that have any such reading.
 
 // omissions are the fields that some readings do not state, or that a query needs.
@@ -20,6 +21,10 @@ type omissions uint8
 const (
 	noHeading omissions = 1 << iota
 	noClass
+	noTag
+
+	// Readings that lack either are counted together.
+	noClassOrTag = noClass | noTag
 )
 
 func neededBy(f *reading.Filter, course *area.Course) (o omissions) {
@@ -29,13 +34,19 @@ func neededBy(f *reading.Filter, course *area.Course) (o omissions) {
 	if f.NeedsClass() {
 		o |= noClass
 	}
+	if f.NeedsTag() {
+		o |= noTag
+	}
 	return o
 }
 
 // omissionsIn returns those of any of a share's readings from first up to end. It looks at four in each word.
 func omissionsIn(s *frame.Share, first, end int) (o omissions) {
+	if len(s.Tags) == 0 || slices.Contains(s.Tags[first:end], reading.NoTag) {
+		o = noTag
+	}
 	if len(s.Attributes) == 0 {
-		return noHeading | noClass
+		return o | noHeading | noClass
 	}
 	const ones, tops = 0x0001_0001_0001_0001, 0x8000_8000_8000_8000
 	const classes = (1<<reading.ClassBits - 1) * ones
@@ -69,15 +80,14 @@ type unjudgedCounter struct {
 // add is Selection.AddMatching for readings that may have some omissions, all of which the query needs.
 func (c *unjudgedCounter) add(o omissions, clip area.Clip, s *frame.Share, first, end int, f *reading.Filter, course *area.Course, bend *area.Bend) {
 	c.minSpeed = f.MinSpeed
-	others := reading.Filter{Headings: f.Headings, Classes: reading.Classes(0).With(reading.Other)}
 	if o&noHeading != 0 {
-		c.headless.AddHeadless(clip, s, first, end, f.Classes)
+		c.headless.AddJudged(clip, s, first, end, f, nil, nil, reading.Passes, true)
 	}
-	if o&noClass != 0 {
-		c.classless.AddMatching(clip, s, first, end, &others, course, bend)
+	if o&noClassOrTag != 0 {
+		c.classless.AddJudged(clip, s, first, end, f, course, bend, reading.Unstated, false)
 	}
-	if o == noHeading|noClass {
-		c.classless.AddHeadless(clip, s, first, end, others.Classes)
+	if o&noHeading != 0 && o&noClassOrTag != 0 {
+		c.classless.AddJudged(clip, s, first, end, f, nil, nil, reading.Unstated, true)
 	}
 }
 

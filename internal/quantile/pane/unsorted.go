@@ -40,6 +40,9 @@ func (t *Tally[B]) Needs(e past.Extent, r past.Reach) (needs past.Fields) {
 		if q.Filter.Classes != 0 {
 			needs |= past.Classes
 		}
+		if q.Filter.NeedsTag() {
+			needs |= past.Tags
+		}
 	}
 	if needs != 0 && !t.inOneBin(e) {
 		needs |= past.Times

@@ -79,7 +79,8 @@ func (o *Outline) Size() int {
 // Young is the young delayed readings that arrived in one patch in one second, in order of age. It is immutable.
 type Young struct {
 	readings []youngReading
-	tiles    []uint8 // of each, within the patch
+	tiles    []uint8       // of each, within the patch
+	tags     []reading.Tag // of each, unless none has one
 	fastest  reading.Speed
 	ends     [SettleAge + 1]uint32 // by age: how many are no older
 }
@@ -115,10 +116,12 @@ func (t *Tiling) SplitByAge(shares []*frame.Share) (_ *Young, old []frame.Share)
 			if reading.Second(age) > SettleAge {
 				rest.Speeds, rest.X, rest.Y = append(rest.Speeds, s.Speeds[i]), append(rest.X, s.X[i]), append(rest.Y, s.Y[i])
 				rest.Attributes, rest.Ages = append(rest.Attributes, s.AttributesAt(i)), append(rest.Ages, age)
+				rest.Tags = withTag(rest.Tags, int(older), len(rest.Speeds)-1, s.TagAt(i))
 				continue
 			}
 			at := next[age]
 			y.readings[at], y.tiles[at], next[age] = youngReading{s.Speeds[i], s.X[i], s.Y[i], s.AttributesAt(i)}, tile, at+1
+			y.tags = withTag(y.tags, int(total), int(at), s.TagAt(i))
 		}
 		if end := len(rest.Speeds); start < end {
 			share := rowsOf(&rest, start, end)
@@ -137,7 +140,7 @@ func (y *Young) Size() int {
 	if y == nil {
 		return 0
 	}
-	return int(unsafe.Sizeof(*y)) + len(y.readings)*int(1+unsafe.Sizeof(youngReading{}))
+	return int(unsafe.Sizeof(*y)) + len(y.readings)*int(1+unsafe.Sizeof(youngReading{})) + len(y.tags)*int(unsafe.Sizeof(reading.NoTag))
 }
 
 // Ages returns those of the youngest and the oldest reading.

@@ -173,7 +173,7 @@ func (r *Region) Count(b *past.Block, takes Takes, counters []*Counter) {
 }
 
 func (r *Region) stage(c *Counter, e past.Extent, columns *past.Columns, matches []roads.Match, takes Takes, own bool) {
-	hour, needsClass := past.HourOf(e.From), c.Filter.NeedsClass()
+	hour := past.HourOf(e.From)
 	for i, match := range matches {
 		arrival, age := hour+reading.Second(columns.Arrival[i]), reading.Second(columns.Age[i])
 		if arrival < e.From || arrival >= e.To || columns.Speeds[i] < c.Filter.MinSpeed || takes != nil && !takes(columns.Cell, arrival, age > 0) {
@@ -184,7 +184,8 @@ func (r *Region) stage(c *Counter, e past.Extent, columns *past.Columns, matches
 		if matched && !r.has(segment) {
 			continue
 		}
-		passes, filing := c.Filter.Classes.Has(attributes.Class()), c.filingOf(c.inBlock[arrival-e.From], uint32(age))
+		verdict := c.Filter.Judge(attributes.Class(), columns.TagAt(i))
+		passes, filing := verdict == reading.Passes, c.filingOf(c.inBlock[arrival-e.From], uint32(age))
 		if filing.lag != nil && matched && passes {
 			filing.lag.Add(uint32(segment), 0, reading.NoCohort, keyed.TooLate)
 		}
@@ -192,7 +193,7 @@ func (r *Region) stage(c *Counter, e past.Extent, columns *past.Columns, matches
 		case lot == nil:
 		case matched && passes:
 			lot.Add(uint32(segment), columns.Speeds[i], attributes.Cohort(), mark)
-		case matched && needsClass && attributes.Class() == reading.Other:
+		case matched && verdict == reading.Unstated:
 			lot.Add(uint32(segment), 0, reading.NoCohort, keyed.Classless)
 		case passes && own:
 			lot.unmatched++

@@ -42,12 +42,13 @@ const (
 	lonField
 	latField
 	speedField
-	headingField // this and the next are optional
+	headingField // this and those after it are optional
 	classField
+	tagField
 	fieldCount
 )
 
-var fieldNames = [fieldCount]string{"vehicle", "time_ms", "lon", "lat", "speed_mps", "heading_deg", "class"}
+var fieldNames = [fieldCount]string{"vehicle", "time_ms", "lon", "lat", "speed_mps", "heading_deg", "class", "tag"}
 
 // A decoder walks JSON token by token. That is what lets a reading of the wrong shape be
 // stepped over, where decoding into a struct would fail the whole batch.
@@ -288,8 +289,27 @@ func (f *fields) reading() (r reading.Reading, detail string) {
 	if r.Speed, ok = reading.SpeedOf(numbers[speedField]); !ok {
 		return r, "speed_mps: must be from 0 to 163.80"
 	}
-	r.Attributes, detail = f.attributes()
+	if r.Attributes, detail = f.attributes(); detail == "" && f[tagField] != nil {
+		r.Tag, detail = tagOf(f[tagField])
+	}
 	return r, detail
+}
+
+// tagOf also takes a whole number, as a route's often is. Any other could be spelt in several ways.
+func tagOf(text jsontext.Value) (_ reading.Tag, detail string) {
+	switch kind := text.Kind(); {
+	case kind == 'n':
+		return reading.NoTag, ""
+	case kind == '"':
+		text = unquote(text)
+	case kind != '0' || bytes.ContainsAny(text, ".eE"):
+		return reading.NoTag, "tag: must be a string or a whole number"
+	}
+	tag, err := reading.ParseTag([]byte(text))
+	if err != nil {
+		return tag, "tag: must be " + reading.TagRule
+	}
+	return tag, ""
 }
 
 // attributes returns the optional fields, of which a null one is absent, or else a detail that names the one at fault.

@@ -227,3 +227,13 @@ func TestACompressedBodyIsRefusedForWhatItIs(t *testing.T) {
 		}
 	}
 }
+
+func TestATagIsANameOrAWholeNumber(t *testing.T) {
+	for text, want := range map[string]string{`null`: "", `""`: "", `"Acme"`: "acme", `550`: "550", `"\u0035"`: "5", `5.0`: "!", `"a b"`: "!", `"1234567890123"`: "!", `["a"]`: "!"} {
+		s := newStation()
+		r := s.send(t, body(with("{", `{"tag": `+text+",")))
+		if want == "!" && (r.Saved != 0 || !strings.HasPrefix(r.Others[0].Detail, "tag: must be")) || want != "!" && (r.Saved != 1 || s.offered[0].Tag.String() != want) {
+			t.Errorf("%s: %+v, offered %+v", text, r, s.offered)
+		}
+	}
+}

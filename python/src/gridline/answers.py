@@ -90,7 +90,7 @@ class Answer:
     without_class: int | None = None
     """How many readings a query with classes left out because they state no class. It is -1 if that is not known."""
     doubt: tuple[str, ...] = ()
-    """Why these readings may not be those of the road: `unobserved`, `refused`, `silent`, `without_heading`, `without_class` or `mixed`."""
+    """Why these readings may not be those of the road: `unobserved`, `refused`, `silent`, `without_heading`, `without_class`, `without_tag` or `mixed`."""
     thin: bool | None = None
     """Whether one vehicle can account for nearly all of the readings. The figures are then true of them, but say little of the road."""
     segment: str | None = None
@@ -106,6 +106,8 @@ class Answer:
     """An estimate of how many sent the readings. An answer with over 512 readings a second has none."""
     mean_sampling_mps: tuple[float, float] | None = None
     """As `Value.sampling_mps`."""
+    without_tag: int | None = None
+    """In place of `without_class`, for a query with tags: how many readings it left out because they state no tag, or no class that it needs."""
 
     @property
     def standstill(self) -> bool:
@@ -129,7 +131,8 @@ class Answer:
             standing=a.get("standing"), refused=a.get("refused", if_absent), silent_stations=a.get("silent_stations", if_absent),
             cutoff=timestamp(a["cutoff_ms"]) if "cutoff_ms" in a else None, final=a.get("final"),
             refused_share=a.get("refused_share", 0 if "count" in a else None), silent_share=a.get("silent_share", if_absent),
-            without_heading=a.get("without_heading", if_absent), without_class=a.get("without_class", if_absent), doubt=tuple(a.get("doubt", ())),
+            without_heading=a.get("without_heading", if_absent), without_class=a.get("without_class", if_absent),
+            without_tag=a.get("without_tag", if_absent), doubt=tuple(a.get("doubt", ())),
             thin=a.get("thin", False if "final" in a else None),
             segment=a.get("segment"), network_version=a.get("network_version"), rows_left=a.get("rows_left"), unmatched=a.get("unmatched"),
             close_calls=a.get("close_calls", 0 if ("unmatched" in a or "rows_left" in a) and "count" in a else None),
@@ -163,7 +166,7 @@ def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", 
     The columns are `query`, `status`, `start`, `end` and `count`; for each percentile such as `p85_kmh`, `p85_low_kmh` and `p85_high_kmh`;
     `mean_kmh`; for each threshold such as `above_50_kmh`, `above_50_kmh_low` and `above_50_kmh_high`; and `error`, `observed`, `covered`,
     `imported`, `reason`, `standing`, `refused`, `silent_stations`, `cutoff`, `final`, `refused_share`, `silent_share`, `without_heading`,
-    `without_class`, `doubt`, whose reasons are separated by spaces, `thin` and `vehicles`.
+    `without_class`, `without_tag`, `doubt`, whose reasons are separated by spaces, `thin` and `vehicles`.
     If any answer has sampling intervals, each figure such as `p85_kmh` also has `p85_kmh_sampling_low` and `p85_kmh_sampling_high`.
     If any answer is of a segment, there are also `segment`, `network_version`, `rows_left`, `unmatched` and `close_calls`.
     Any `quantiles` get their columns even if no answer has a speed.
@@ -201,6 +204,7 @@ def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", 
         column("standing", "float"), column("refused", "Int64"), column("silent_stations", "Int64"),
         column("cutoff", "datetime64[ms, UTC]").dt.tz_convert(tz), column("final", "boolean"),
         column("refused_share", "float"), column("silent_share", "float"), column("without_heading", "Int64"), column("without_class", "Int64"),
+        column("without_tag", "Int64"),
         pd.Series([" ".join(a.doubt) or None for a in rows], dtype="string", name="doubt"), column("thin", "boolean"),
         column("vehicles", "Int64"), pd.DataFrame([intervals(a) for a in rows], index=range(len(rows)), dtype=float),
         *(column(name, dtype) for name, dtype in (SEGMENT_COLUMNS.items() if any(a.segment for a in rows) else ())),

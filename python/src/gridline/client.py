@@ -39,6 +39,7 @@ class Measures(TypedDict, total=False):
     direction: Literal["along", "against"]
     """Only vehicles that go the way in which a line is drawn, or the other way."""
     classes: Sequence[VehicleClass]
+    tags: Sequence[str]
     weight: Literal["time", "distance"]
     """By distance, the speeds estimate a roadside survey's, if all vehicles report equally often."""
     thresholds_mps: Sequence[float]

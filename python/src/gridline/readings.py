@@ -17,11 +17,12 @@ VehicleClass = Literal["other", "car", "truck", "bus", "tram", "motorcycle", "bi
 
 Reading = TypedDict("Reading", {
     "vehicle": str | int, "time_ms": int, "lon": float, "lat": float, "speed_mps": float,
-    "heading_deg": NotRequired[float | None], "class": NotRequired[VehicleClass | None],
+    "heading_deg": NotRequired[float | None], "class": NotRequired[VehicleClass | None], "tag": NotRequired[str | int | None],
 })
 
 _FIELDS = tuple(Reading.__annotations__)
 _NUMBERS = ("time_ms", "lon", "lat", "speed_mps")
+_NAMES = ("vehicle", "tag")
 _NEEDED = {"vehicle", *_NUMBERS}
 _PLAIN = {int, float, str, type(None)}
 _FEW_ROWS = 20  # are quicker one by one
@@ -59,7 +60,7 @@ def _encode_row(reading: Mapping[Any, Any], encoded: Encoded, filler: Filler | N
         value = reading.get(name)
         if type(value) not in _PLAIN:
             value = None if value is pd.NA else value.item() if value is not None and hasattr(value, "item") else value
-        if name == "vehicle":
+        if name in _NAMES:
             value = _name(value)
         if type(value) is int or type(value) is float and math.isfinite(value):
             members.append(f'"{name}":{value}')
@@ -124,9 +125,9 @@ def _tidy(name: str, column: pa.Array) -> pa.Array:
         column = column.cast(column.type.value_type)
     if pa.types.is_floating(column.type):
         column = column.cast(pa.float64())
-        return pa.array(map(_name, column.to_pylist()), pa.string()) if name == "vehicle" else pc.if_else(pc.is_finite(column), column, None)
+        return pa.array(map(_name, column.to_pylist()), pa.string()) if name in _NAMES else pc.if_else(pc.is_finite(column), column, None)
     if pa.types.is_integer(column.type) or pa.types.is_null(column.type):
-        return column.cast(pa.string()) if name == "vehicle" else column
+        return column.cast(pa.string()) if name in _NAMES else column
     if column.type in (pa.string(), pa.large_string()):
         return column.cast(pa.string())
     raise TypeError(column.type)
