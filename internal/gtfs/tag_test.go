@@ -9,7 +9,7 @@ import (
 )
 
 func TestAReportIsTaggedAsItsRoutesQueriesAre(t *testing.T) {
-	for id, want := range map[string]string{"b": "a:b", "MTA NYCT_M15+": ""} {
+	for id, want := range map[string]string{"b": "a:b", "MTA NYCT_M15+": ":r87vrcsw6r4"} {
 		files := maps.Clone(sampleSchedule)
 		files["routes.txt"], files["trips.txt"] = "route_id,route_short_name,route_type\n"+id+",7,3\n", "route_id,trip_id,shape_id\n"+id+",long,s\n"
 		routes, _, err := ReadRoutes(folderOf(files), nil)

@@ -379,7 +379,8 @@ def test_single_readings_share_requests_and_none_waits_for_another(station, monk
 @pytest.mark.parametrize("column", [
     {}, {"vehicle": [7, 2**63 + 5]}, {"vehicle": [7, None]}, {"vehicle": [2.0**60, 1.5]}, {"vehicle": ['a"\\\n', "é"]}, {"vehicle": ["", None]},
     {"vehicle": [7, "bus"]}, {"vehicle": [2**70, 1]}, {"vehicle": pd.Categorical([3, None])}, {"class": pd.Categorical(["bus", None])},
-    {"class": [None, None]}, {"heading_deg": [float("inf"), 1e-7]}, {"heading_deg": pd.array([1, None], dtype="Int16")},
+    {"class": [None, None]}, {"tag": [550, None]}, {"tag": ["N5", None]}, {"tag": [5, 6]},
+    {"heading_deg": [float("inf"), 1e-7]}, {"heading_deg": pd.array([1, None], dtype="Int16")},
     {"time_ms": [1_800_000_000_999, None]}, {"time_ms": ["soon", "1"]}, {"lon": pd.array([5.1, 1e30], dtype="float32")}, {"lat": [True, False]},
 ], ids=str)
 def test_a_dataframe_is_sent_as_its_rows_would_be(column):

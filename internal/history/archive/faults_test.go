@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -177,5 +178,19 @@ func TestDaysThatAClockHasSkippedExpireNothing(t *testing.T) {
 	f.must(os.WriteFile(filepath.Join(f.files("day=*")[0], ".DS_Store"), nil, 0o644))
 	if expireAfter(6, func(e past.Extent) *past.Block { return &past.Block{Extent: e} }); len(f.files("day=*")) != 3 {
 		t.Errorf("after days of empty roads it has %v", f.files("day=*"))
+	}
+}
+
+func TestImportedReadingsKeepTheirTags(t *testing.T) {
+	f := newFixture(t)
+	f.tags = []reading.Tag{1, reading.NoTag, 2, reading.NoTag, 2}
+	f.importBin(midnight, 6)
+	f.must(f.WriteImported(t.Context(), midnight))
+	counts := map[string]int{}
+	for _, r := range f.inDays() {
+		counts[r.Tag]++
+	}
+	if !maps.Equal(counts, map[string]int{"": 3, "0": 1, "1": 2}) {
+		t.Error(counts)
 	}
 }
