@@ -42,22 +42,28 @@ type Offender struct {
 
 // ClusterStatus is the cluster as its leader sees it. The JSON form is fit to show to people.
 type ClusterStatus struct {
-	Cluster      string         `json:"cluster"` // empty until the cluster is bootstrapped
-	Leader       string         `json:"leader"`
-	Revision     int64          `json:"revision"`
-	TimeMS       int64          `json:"time_ms"` // by the median of the nodes' clocks
-	FirstMS      int64          `json:"first_ms"`
-	Queries      int            `json:"queries"`
-	Graces       []Grace        `json:"graces,omitempty"`
-	LateS        int            `json:"late_s"`
-	Masks        []Mask         `json:"masks,omitempty"`
-	MasksUnsure  bool           `json:"masks_unsure,omitempty" doc:"The cluster may have been put back from a snapshot, so all windows are incomplete until a gateway has read the masks in the store of history."`
-	Nodes        []NodeStatus   `json:"nodes"`
-	Coordinators []Coordinator  `json:"coordinators,omitempty" doc:"Absent while none leads, and with a lone coordinator or an outside etcd."`
-	Groups       []GroupStatus  `json:"groups"`
-	Layouts      []LayoutStatus `json:"layouts"`
-	Sources      []SourceStatus `json:"sources,omitempty"`
-	Refusals     Refusals       `json:"refusals,omitzero" doc:"Absent if no reading has lately been refused."`
+	Cluster        string         `json:"cluster"` // empty until the cluster is bootstrapped
+	Leader         string         `json:"leader"`
+	Revision       int64          `json:"revision"`
+	ClusterVersion int            `json:"cluster_version,omitempty" doc:"Whose formats the nodes write. Absent while no coordinator leads."`
+	TimeMS         int64          `json:"time_ms"` // by the median of the nodes' clocks
+	FirstMS        int64          `json:"first_ms"`
+	Queries        int            `json:"queries"`
+	Graces         []Grace        `json:"graces,omitempty"`
+	LateS          int            `json:"late_s"`
+	Masks          []Mask         `json:"masks,omitempty"`
+	MasksUnsure    bool           `json:"masks_unsure,omitempty" doc:"The cluster may have been put back from a snapshot, so all windows are incomplete until a gateway has read the masks in the store of history."`
+	Nodes          []NodeStatus   `json:"nodes"`
+	Coordinators   []Coordinator  `json:"coordinators,omitempty" doc:"Absent while none leads, and with a lone coordinator or an outside etcd."`
+	Groups         []GroupStatus  `json:"groups"`
+	Layouts        []LayoutStatus `json:"layouts"`
+	Sources        []SourceStatus `json:"sources,omitempty"`
+	Refusals       Refusals       `json:"refusals,omitzero" doc:"Absent if no reading has lately been refused."`
+}
+
+// A ClusterVersion says which formats a cluster's nodes write.
+type ClusterVersion struct {
+	Version int `json:"version" minimum:"1" maximum:"1000000"`
 }
 
 // Refusals count the readings that the running stations have turned away in the last one to two minutes, other than for lack of room.
@@ -78,20 +84,21 @@ type SourceStatus struct {
 
 // NodeStatus is one node and its last heartbeat.
 type NodeStatus struct {
-	Name      string `json:"name"`
-	Role      string `json:"role"` // station, merger, gateway or coordinator
-	HTTP      string `json:"http"`
-	Machine   string `json:"machine,omitempty"`
-	Zone      string `json:"zone,omitempty"`
-	Alive     bool   `json:"alive"`
-	SilentMS  int64  `json:"silent_ms"` // since its last heartbeat, or since this leader's term began
-	SkewMS    int64  `json:"skew_ms"`   // its clock minus the cluster's
-	Draining  bool   `json:"draining,omitempty"`
-	Drained   bool   `json:"drained,omitempty"` // it has no work left, and can be stopped and forgotten
-	Banned    bool   `json:"banned,omitempty"`
-	InTouch   bool   `json:"in_touch,omitempty"`    // of a gateway: it hears the mergers that it needs
-	InTouchMS int64  `json:"in_touch_ms,omitempty"` // and for how long it has, without a break
-	Repair    string `json:"repair,omitempty"`      // of a node that is down or failing, or a coordinator without a leader: what is being done about it
+	Name          string `json:"name"`
+	Role          string `json:"role"` // station, merger, gateway or coordinator
+	HTTP          string `json:"http"`
+	Machine       string `json:"machine,omitempty"`
+	Zone          string `json:"zone,omitempty"`
+	NewestVersion int    `json:"newest_version,omitempty" doc:"The newest cluster version that its program knows."`
+	Alive         bool   `json:"alive"`
+	SilentMS      int64  `json:"silent_ms"` // since its last heartbeat, or since this leader's term began
+	SkewMS        int64  `json:"skew_ms"`   // its clock minus the cluster's
+	Draining      bool   `json:"draining,omitempty"`
+	Drained       bool   `json:"drained,omitempty"` // it has no work left, and can be stopped and forgotten
+	Banned        bool   `json:"banned,omitempty"`
+	InTouch       bool   `json:"in_touch,omitempty"`    // of a gateway: it hears the mergers that it needs
+	InTouchMS     int64  `json:"in_touch_ms,omitempty"` // and for how long it has, without a break
+	Repair        string `json:"repair,omitempty"`      // of a node that is down or failing, or a coordinator without a leader: what is being done about it
 
 	History string `json:"history,omitempty"` // what is wrong with the store of history, or with the archive
 

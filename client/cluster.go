@@ -35,6 +35,11 @@ func (c *Client) TimeZone(ctx context.Context) (string, error) {
 	return zone.TimeZone, err
 }
 
+// Finalize ends an upgrade by raising the cluster version. Programs that do not know that version then cannot come back.
+func (c *Client) Finalize(ctx context.Context, version int) error {
+	return c.change(ctx, http.MethodPut, "/v1/cluster-version", api.ClusterVersion{Version: version}, nil)
+}
+
 // SetTimeZone gives the city a time zone, or another.
 func (c *Client) SetTimeZone(ctx context.Context, name string) error {
 	return c.change(ctx, http.MethodPut, "/v1/time-zone", api.TimeZone{TimeZone: name}, nil)

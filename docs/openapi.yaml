@@ -1030,6 +1030,12 @@ components:
       properties:
         cluster:
           type: string
+        cluster_version:
+          description: Whose formats the nodes write. Absent while no coordinator leads.
+          format: int64
+          type:
+            - integer
+            - "null"
         coordinators:
           description: Absent while none leads, and with a lone coordinator or an outside etcd.
           items:
@@ -1114,6 +1120,17 @@ components:
         - nodes
         - groups
         - layouts
+      type: object
+    ClusterVersion:
+      additionalProperties: false
+      properties:
+        version:
+          format: int64
+          maximum: 1000000
+          minimum: 1
+          type: integer
+      required:
+        - version
       type: object
     Collection:
       additionalProperties: false
@@ -3153,6 +3170,12 @@ components:
             - "null"
         name:
           type: string
+        newest_version:
+          description: The newest cluster version that its program knows.
+          format: int64
+          type:
+            - integer
+            - "null"
         repair:
           type:
             - string
@@ -6077,6 +6100,101 @@ paths:
         - token:
             - read
       summary: Show the city's box, stations, grid and settings
+  /v1/cluster-version:
+    put:
+      description: The nodes then write the formats of this version, and earlier programs cannot come back. It is refused with 409 while any node's program does not know the version. The version never falls.
+      operationId: finalize-upgrade
+      parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/ClusterVersion"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ClusterVersion"
+          description: OK
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: Finalize an upgrade
   /v1/coordinators:
     patch:
       description: The change takes some seconds, in which none leads. It is made once coordinators in /v1/status shows it. A leader that is replaced before then forgets it, so send it again if that takes over 10 s. The same request again is harmless.

@@ -41,6 +41,7 @@ type commands struct {
 	Late         lateCommand         `cmd:"" group:"Administering a cluster" help:"Say how late readings may be, or allow later ones."`
 	Graces       gracesCommand       `cmd:"" hidden:"" help:"The same as late, with lengths from a second's end."`
 	TimeZone     timeZoneCommand     `cmd:"" group:"Administering a cluster" help:"Show the city's time zone, or set it."`
+	Upgrade      upgradeCommand      `cmd:"" group:"Administering a cluster" help:"Show how far an upgrade has got, or finalize it."`
 	Drain        drainCommand        `cmd:"" group:"Administering a cluster" help:"Move a node's work to others, so that it can be stopped."`
 	Forget       forgetCommand       `cmd:"" group:"Administering a cluster" help:"Remove a node that is drained and stopped, or a source that has ended."`
 	Coordinators coordinatorsCommand `cmd:"" group:"Administering a cluster" help:"List the coordinators, or add, move and remove some."`

@@ -208,6 +208,8 @@ func (note note) command(r *control.Request) {
 		note("node."+un[r.Ban.Undo]+"ban", "", r.Ban.Node)
 	case r.RaiseLate > 0:
 		note("late.raise", fmt.Sprintf("to %d s", r.RaiseLate))
+	case r.Finalize != 0:
+		note("upgrade.finalize", fmt.Sprintf("to version %d", r.Finalize))
 	case r.SetTimeZone != "":
 		note("time-zone.set", r.SetTimeZone)
 	case r.Mask != nil:

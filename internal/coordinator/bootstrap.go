@@ -50,6 +50,7 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	// Start at the next second to be sealed. Otherwise a city with a long grace would have no answers for that long.
 	first := l.clock.Second(now) - reading.Second(l.config.City.Schedule.First()/time.Second)
 	b.Cluster = &view.Cluster{ID: l.config.ClusterID, City: l.config.City.File, First: first, RowsForEachBinFrom: first, UnknownPast: !l.firstCluster || l.metAnotherCluster, Replaces: l.metAnotherCluster}
+	b.Cluster.Version = l.config.Self.Versions.Newest
 	b.Cluster.TimeZone, b.Cluster.FilesZone = l.config.City.TimeZone, l.config.City.TimeZone
 	if b.Cluster.UnknownPast {
 		l.config.Log.Warn(`windows that reach back before this cluster are incomplete: if the city has had no other, run "gridline found first"`)

@@ -24,6 +24,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/querypack"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -39,6 +40,8 @@ type simCluster struct {
 	coordinatorsMachine string        // where the next coordinator is started
 	firstCluster        bool          // and whether an operator has said that
 	replaceAfter        time.Duration // and how long it waits for a silent node
+
+	versions version.Range // of the program of the nodes that are started next
 
 	testing.TB
 	*sim.World
@@ -126,7 +129,7 @@ func (w *simCluster) startCoordinator(name string, c *city.City) {
 	h := w.newHost(name)
 	h.Start(func(env node.Env) node.Logic {
 		h.coordinator = New(Config{
-			Self: view.Node{Name: name, Role: view.Coordinator, HTTP: "http://" + name, Machine: w.coordinatorsMachine, Run: uint64(h.Starts())}, City: c, ClusterID: "bootstrapped by " + name,
+			Self: view.Node{Name: name, Role: view.Coordinator, HTTP: "http://" + name, Machine: w.coordinatorsMachine, Run: uint64(h.Starts()), Versions: w.versions}, City: c, ClusterID: "bootstrapped by " + name,
 			Log:  slog.New(slog.NewTextHandler(&h.warnings, &slog.HandlerOptions{Level: slog.LevelWarn})),
 			Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: w.replaceAfter, BootstrapAfter: time.Minute,
 			FirstCluster: w.firstCluster,
@@ -146,7 +149,7 @@ func (w *simCluster) start(self view.Node, cluster string) *host {
 	}
 	h := w.newHost(self.Name)
 	h.disk = folder
-	self.Run = uint64(h.Starts() + 1)
+	self.Run, self.Versions = uint64(h.Starts()+1), w.versions
 	h.role = &role{host: h, self: self, joined: map[city.StationID]time.Duration{}, named: map[city.StationID]bool{}}
 	h.Start(func(env node.Env) node.Logic {
 		h.attached = node.Attach(h.role, env, self, cluster, coordinatorNames)

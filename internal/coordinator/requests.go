@@ -88,6 +88,8 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Failure = l.epochs.Ban(now, b, *r.Ban)
 	case r.RaiseLate > 0:
 		reply.Failure = l.raiseLate(now, b, r.RaiseLate)
+	case r.Finalize != 0:
+		reply.Failure = l.finalize(b, r.Finalize)
 	case r.SetTimeZone != "":
 		b.Cluster = new(*cmp.Or(b.Cluster, &l.state.View.Cluster))
 		b.Cluster.TimeZone = r.SetTimeZone

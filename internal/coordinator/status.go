@@ -19,7 +19,7 @@ import (
 func (l *leader) status(now node.Now) *api.ClusterStatus {
 	v := &l.state.View
 	s := &api.ClusterStatus{
-		Cluster: v.Cluster.ID, Leader: l.config.Self.Name, Revision: v.Revision,
+		Cluster: v.Cluster.ID, Leader: l.config.Self.Name, Revision: v.Revision, ClusterVersion: int(v.Cluster.Version.OrFirst()),
 		TimeMS: l.clock.Millis(now), FirstMS: v.Cluster.First.Millis(), Queries: l.state.Queries.Len(), Graces: control.GracesOf(v).Graces, LateS: control.LateOf(v).LateS,
 	}
 	for _, m := range slices.SortedFunc(slices.Values(l.registry.All), func(m, n *nodes.Member) int {
@@ -82,7 +82,7 @@ func (l *leader) hasLivePartner(now node.Now, m *nodes.Member) bool {
 
 func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 	s := api.NodeStatus{
-		Name: m.Name, Role: string(m.Role), HTTP: m.HTTP, Machine: m.Machine, Zone: m.Zone,
+		Name: m.Name, Role: string(m.Role), HTTP: m.HTTP, Machine: m.Machine, Zone: m.Zone, NewestVersion: int(m.Versions.Newest.OrFirst()),
 		Alive: m.Alive(now), SilentMS: (now.Mono - m.LastSeen).Milliseconds(),
 		Banned: m.Banned, Draining: m.Draining, Drained: l.registry.Drained(now, m),
 	}

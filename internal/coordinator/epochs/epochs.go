@@ -281,7 +281,7 @@ func (g *group) add(members []epoch.Process, first reading.Second) {
 	g.row.Epochs = append(g.row.Epochs, epoch.Epoch{
 		ID: epoch.ID{Group: g.id, Number: g.newest().Number + 1}, Members: members, Together: g.seatsTogether(members), First: first,
 		Shards:   city.ListShards(g.wantedShards(), g.id),
-		GracesMS: []int{g.View.City.GraceMS}, LateS: g.View.City.Schedule.Late(), Version: epoch.Sparse, Ceilings: g.ceilings(g.b),
+		GracesMS: []int{g.View.City.GraceMS}, LateS: g.View.City.Schedule.Late(), Version: epoch.VersionIn(g.View.Cluster.Version), Ceilings: g.ceilings(g.b),
 	})
 	g.changed = true
 }

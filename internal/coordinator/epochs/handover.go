@@ -66,6 +66,9 @@ func (g *group) reasonToHandOver(e *epoch.Epoch, members []epoch.Process) string
 	if e.Late() < g.View.City.Schedule.Late() {
 		return "the city has a longer late_s"
 	}
+	if e.Version < epoch.VersionIn(g.View.Cluster.Version) {
+		return "an upgrade has changed the frames"
+	}
 	if !slices.Equal(g.wantedShards(), g.shardsOf(e)) {
 		return "its shards change"
 	}

@@ -93,6 +93,8 @@ func (r *Registry) Refusal(from string, h *wire.Heartbeat) string {
 		return ""
 	case n.Name != from || n.Role == view.Station && (n.Station < 0 || n.Station.Name() != from):
 		return fmt.Sprintf("it connected as %s, but calls itself %s", from, n.Name)
+	case r.view.City != nil && n.Versions.Check(r.view.Cluster.Version) != nil:
+		return n.Versions.Check(r.view.Cluster.Version).Error()
 	case n.Incarnation < 0 || n.Incarnation > max(maxClaimed, r.view.Nodes[from].Incarnation):
 		return fmt.Sprintf("%d is not an incarnation", n.Incarnation)
 	case !slices.Contains([]view.Role{view.Station, view.Merger, view.Gateway, view.Coordinator}, n.Role):

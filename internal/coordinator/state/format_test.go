@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/model/version"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // Package formats keeps a specimen of every field. These are of the keys, and of the revision before each value.
@@ -25,6 +27,18 @@ func TestRowsOfThisFormatStayReadableAndOthersAreRefused(t *testing.T) {
 		rows[3].Value = append([]byte("\x81\x01\xa1\x66Format"), other)
 		if _, err := Load(rows); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format ", other)) {
 			t.Errorf("format %d: got %v", other, err)
+		}
+	}
+}
+
+func TestTheRowsOfANewerClusterVersionAreRefusedByName(t *testing.T) {
+	newer := version.Program.Newest + 1
+	for _, rows := range [][]etcd.Row{
+		{encodeRow(headKey, 2, head{Format: format}), encodeRow(rowKey(ClusterTopic, ""), 2, view.Cluster{Version: newer})},
+		{encodeRow(headKey, 3, head{Format: format, Version: newer}), {Key: rowKey(ClusterTopic, ""), Value: []byte("\x03another form")}},
+	} {
+		if _, err := Load(rows); err == nil || !strings.Contains(err.Error(), "run the newer program") {
+			t.Errorf("got %v", err)
 		}
 	}
 }

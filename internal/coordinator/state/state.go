@@ -19,6 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/ended"
 	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -39,6 +40,8 @@ type head struct {
 	Format   int
 	LastKey  uint64        // the key of the newest query
 	Horizons [topics]int64 // by topic: tombstones up to this revision have been deleted
+
+	Version version.Cluster `cbor:",omitempty"` // in which this commit's rows are written. An old program may be unable to read any other row.
 
 	LastIncarnation int64    `cbor:",omitempty"`
 	Alarm           string   `cbor:",omitempty"` // why the coordinators have stopped for good
@@ -84,7 +87,14 @@ func Load(rows []etcd.Row) (*State, error) {
 	if s.head.Format > format {
 		return nil, fmt.Errorf("the stored rows have format %d, and this version reads %d", s.head.Format, format)
 	}
-	if s.head.Format = format; unreadable != nil {
+	if found.Cluster != nil {
+		s.head.Version = max(s.head.Version, found.Cluster.Version)
+	}
+	if err := version.Program.Check(s.head.Version); err != nil && len(rows) > 0 {
+		return nil, err
+	}
+	s.head.Format = format
+	if unreadable != nil {
 		return nil, unreadable
 	}
 	for t := range s.history {
@@ -235,7 +245,7 @@ func Touched[K comparable, V any](c view.Changes[K, V]) bool { return len(c.Put)
 
 // Rows returns what the store must write, in order.
 func (b *Batch) Rows() []etcd.Row {
-	b.head.Horizons[QueryTopic] = b.Queries.Horizon
+	b.head.Horizons[QueryTopic], b.head.Version = b.Queries.Horizon, b.base.View.Cluster.Version
 	b.shelves = map[city.StationID]shelf{}
 	rows := []etcd.Row{encodeRow(headKey, b.Revision, b.head)}
 	for _, key := range b.retired {

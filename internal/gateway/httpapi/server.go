@@ -103,6 +103,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		&distrustHandlers{backend: b, history: history},
 		&lateHandlers{backend: b},
 		&zoneHandlers{backend: b},
+		&versionHandlers{backend: b},
 		s.tokens,
 		&revisionHandlers{backend: b},
 		&auditHandlers{backend: b, history: history},

@@ -21,6 +21,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/querypack"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -76,6 +77,9 @@ type Request struct {
 
 	SetTimeZone string `cbor:",omitempty"`
 
+	// Finalize is the cluster version to raise to.
+	Finalize version.Cluster `cbor:",omitempty"`
+
 	RaiseLate reading.Second `cbor:",omitempty"`
 
 	Succession  *view.Succession `cbor:",omitempty"` // sets that of the view's cluster
@@ -103,7 +107,7 @@ type Request struct {
 // Writes reports whether the request may change anything.
 func (r *Request) Writes() bool {
 	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || len(r.ReleaseDeleted) > 0 || r.PutNetwork != nil || r.DeleteNetwork != nil ||
-		r.WriteRecord != nil || r.DutyWrite != nil || r.RevokePerson != "" || r.SetTimeZone != "" || r.Audit != nil ||
+		r.WriteRecord != nil || r.DutyWrite != nil || r.RevokePerson != "" || r.SetTimeZone != "" || r.Finalize != 0 || r.Audit != nil ||
 		r.Drain != nil || r.Undrain != nil || r.Remove != nil || r.Forget != nil || r.ChangeCoordinators != nil || r.Ban != nil || r.Mask != nil || r.RaiseLate > 0 || r.Succession != nil || r.SkipKeys || r.MasksAgreed != 0
 }
 

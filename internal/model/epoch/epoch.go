@@ -22,6 +22,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/machine"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/version"
 )
 
 // Times in milliseconds, which stations and coordinators must agree on.
@@ -72,6 +73,9 @@ type Version uint8
 
 // Sparse frames leave out the shares of empty cells, and their readings have cohorts.
 const Sparse Version = 1
+
+// VersionIn returns that of the epochs which begin in a cluster version. When it rises, every group hands over to a new epoch.
+func VersionIn(version.Cluster) Version { return Sparse }
 
 // Ceilings bound an epoch's mark. The mark never passes Long, and passes Short only as far as every member has synced a note.
 type Ceilings struct {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/version"
 )
 
 // A Role is the kind of a node.
@@ -31,6 +32,8 @@ type Node struct {
 	Removing bool           `cbor:",omitempty"` // once it is drained, it is stopped and forgotten
 	Banned   bool           `cbor:",omitempty"` // of a station: an operator has refused its name
 	Restored bool           `cbor:",omitempty"` // of a station: an operator had marked this process's folder as an old copy
+
+	Versions version.Range `cbor:",omitzero"` // of its program
 
 	Run         uint64 `cbor:",omitempty"` // drawn at random when the process starts
 	Boot        uint64 `cbor:",omitempty"` // as in machine.ID: processes with the same one share a clock

@@ -15,6 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/model/lease"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/version"
 )
 
 // A View is the cluster at one revision. Stations are sent no layouts, queries or deliveries, and in a large city only
@@ -41,11 +42,14 @@ type View struct {
 	Banned  []string  // in a partial view, which may lack their rows: all stations that are banned
 }
 
-// Cluster is fixed at bootstrap, but for UnknownPast, Replaces, AddedGraces, Sources, the time zone and what it says of the store.
+// Cluster is fixed at bootstrap, but for Version, UnknownPast, Replaces, AddedGraces, Sources, the time zone and what it says of the store.
 type Cluster struct {
 	ID    string
 	City  city.File
 	First reading.Second // it has no readings of an earlier second
+
+	// Version says which formats the nodes write. It never falls.
+	Version version.Cluster `cbor:",omitempty"`
 
 	// UnknownPast says that another cluster, whose disks are lost, may have saved readings of those seconds.
 	UnknownPast bool `cbor:",omitempty"`
@@ -174,7 +178,7 @@ func (v *View) Apply(u *Update) error {
 		v.Cluster.Succession, v.Cluster.MasksUnsure = u.Cluster.Succession, u.Cluster.MasksUnsure
 		v.Cluster.ArchivedFrom, v.Cluster.HistoryLead, v.Cluster.AdoptedTo = u.Cluster.ArchivedFrom, u.Cluster.HistoryLead, u.Cluster.AdoptedTo
 		v.Cluster.Adopted = u.Cluster.Adopted
-		v.Cluster.Sources = u.Cluster.Sources
+		v.Cluster.Sources, v.Cluster.Version = u.Cluster.Sources, u.Cluster.Version
 		v.Cluster.TimeZone, v.Cluster.FilesZone = u.Cluster.TimeZone, u.Cluster.FilesZone
 		if err := v.addGraces(u.Cluster.AddedGraces); err != nil {
 			return err

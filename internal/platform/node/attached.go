@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -25,6 +26,8 @@ const (
 type Attached struct {
 	// OnFirstJoin, if set, is called with the cluster's id before the role's first ApplyView.
 	OnFirstJoin func(cluster string) error
+	// OnVersion, if set, is called with the cluster version before the view has it. It may be called again with the same.
+	OnVersion func(version.Cluster) error
 	// Memory, if set, is the bytes that the node may use. It stops if the queries of its first view do not fit.
 	Memory int
 
@@ -231,6 +234,9 @@ func (a *Attached) update(now Now, u *view.Update, needs *wire.QueryTransfer) er
 		a.due = min(a.due, now.Mono+firstRetry) // the leader is wrong about what this node has
 		return nil
 	}
+	if err := a.takeVersion(u); err != nil {
+		return err
+	}
 	a.staged = stagedQueries{}
 	if err := a.view.Apply(u); err != nil {
 		return err
@@ -250,6 +256,17 @@ func (a *Attached) update(now Now, u *view.Update, needs *wire.QueryTransfer) er
 	}
 	a.role.ApplyView(now, &a.view, u)
 	return nil
+}
+
+// takeVersion fails for a process that joined while an upgrade was being finalized, with the old program.
+func (a *Attached) takeVersion(u *view.Update) error {
+	if u.Cluster == nil {
+		return nil
+	}
+	if err := a.registration.Self.Versions.Check(u.Cluster.Version); err != nil || a.OnVersion == nil {
+		return err
+	}
+	return a.OnVersion(u.Cluster.Version.OrFirst())
 }
 
 // start gives the role its first view.

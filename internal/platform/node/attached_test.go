@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -142,5 +143,16 @@ func TestANodeStopsAsSoonAsThePiecesOfItsFirstViewOutgrowItsMemory(t *testing.T)
 		if (r.failure != nil) != c.stops {
 			t.Errorf("%s: its failure is %v", name, r.failure)
 		}
+	}
+}
+
+func TestAProgramStopsBeforeItsViewHasAVersionThatItDoesNotKnow(t *testing.T) {
+	r := newHarness(t, "")
+	r.update("a", 0, 1)
+	cluster := r.attached.View().Cluster
+	cluster.Version = version.First + 1
+	r.attached.Receive(r.now, "a", &wire.ViewUpdate{Leading: true, Update: &view.Update{Since: 1, Revision: 2, Cluster: &cluster}})
+	if r.failure == nil || len(r.seen) != 1 || r.attached.View().Cluster.Version != 0 {
+		t.Errorf("it fails with %v, after the revisions %v", r.failure, r.seen)
 	}
 }

@@ -8,19 +8,20 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/platform/disk"
 )
 
 // A folder is a node's data folder, locked against a second process.
 type folder struct {
 	Owner
-	dir   *os.File
-	files disk.Folder
-	left  []string // see leftFile
+	dir    *os.File
+	files  disk.Folder
+	left   []string        // see leftFile
+	format version.Cluster // the highest that is marked
 }
 
 // An Owner is what a folder's owner file says. A station, merger or gateway writes that when it first joins a cluster.
@@ -38,9 +39,6 @@ func OwnerOf(dir string) (o Owner) {
 
 const (
 	ownerFile = "owner.json"
-	// Each version first creates an empty file "format-N" before it writes anything that an earlier one would misread.
-	// Corrupt contents cannot forge a file name, and it also covers files without a version of ours, such as etcd's.
-	folderFormat = 9
 	// ownerFormat is the format in which the owner file last changed.
 	ownerFormat = 2
 )
@@ -78,10 +76,12 @@ func (f *folder) lockAndCheck(name string) error {
 	}
 	names, _ := f.dir.Readdirnames(0)
 	for _, name := range names {
-		var format int
-		if fmt.Sscanf(name, "format-%d", &format); format > folderFormat {
-			return fmt.Errorf("a newer version has changed it to format %d, and this one reads %d", format, folderFormat)
-		}
+		var format version.Cluster
+		fmt.Sscanf(name, "format-%d", &format)
+		f.format = max(f.format, format)
+	}
+	if f.format > version.Program.Newest {
+		return fmt.Errorf("a newer version has changed it to format %d, and this one reads %d", f.format, version.Program.Newest)
 	}
 	text, err := os.ReadFile(filepath.Join(f.dir.Name(), ownerFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -95,8 +95,8 @@ func (f *folder) lockAndCheck(name string) error {
 	if f.Node != name {
 		return fmt.Errorf("it holds the data of %s, not %s", f.Node, name)
 	}
-	if marker := fmt.Sprint("format-", folderFormat); !slices.Contains(names, marker) {
-		return errors.Join(f.removeRetired(), f.mark(marker))
+	if f.format < version.Program.Oldest {
+		return errors.Join(f.removeRetired(), f.raiseFormat(version.Program.Oldest))
 	}
 	return nil
 }
@@ -106,11 +106,16 @@ func (f *folder) removeRetired() error {
 	return errors.Join(os.RemoveAll(filepath.Join(f.dir.Name(), "metadata")), os.RemoveAll(filepath.Join(f.dir.Name(), "tokens")))
 }
 
-// mark creates an empty file that outlasts a power cut.
-func (f *folder) mark(name string) error {
-	if err := os.WriteFile(filepath.Join(f.dir.Name(), name), nil, 0o600); err != nil {
+// raiseFormat durably creates the empty file "format-N". That comes before anything is written that an earlier program would misread.
+// Corrupt contents cannot forge a file name, and it also covers files without a version of ours, such as etcd's.
+func (f *folder) raiseFormat(format version.Cluster) error {
+	if format <= f.format {
+		return nil
+	}
+	if err := os.WriteFile(filepath.Join(f.dir.Name(), fmt.Sprint("format-", format)), nil, 0o600); err != nil {
 		return err
 	}
+	f.format = format
 	return f.dir.Sync()
 }
 

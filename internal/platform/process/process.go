@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/gridline/gridline/internal/model/machine"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/disk"
@@ -103,7 +104,7 @@ func Open(o Options, self view.Node) (_ *Process, err error) {
 		p.folder.close()
 		return nil, err
 	}
-	p.Self.Run = rand.Uint64() | 1
+	p.Self.Run, p.Self.Versions = rand.Uint64()|1, version.Program
 	p.Self.Machine, p.Self.Zone = o.Machine, o.Zone
 	if o.Machine == "" {
 		p.Self.Machine, _ = os.Hostname()
@@ -177,6 +178,7 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 	}
 	p.attached = node.Attach(logic, p, p.Self, p.folder.Cluster, coordinators)
 	p.attached.Memory = p.memory
+	p.attached.OnVersion = p.folder.raiseFormat
 	p.attached.KeepWitnessIn(p.folder.files)
 	p.mesh.SetCluster(p.folder.Cluster)
 	p.attached.OnFirstJoin = func(cluster string) error {

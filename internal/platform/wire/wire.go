@@ -17,7 +17,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// Version changes only when old and new nodes can no longer talk.
+// Version keeps out the nodes of releases that had no cluster version. Later changes go by that (package version).
 const Version = 10
 
 // A Message is a pointer to one of this package's registered structs. Encoded can be sent as one too.
