@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/gateway/alert/webhook"
 	"github.com/gridline/gridline/internal/gateway/httpapi"
 	"github.com/gridline/gridline/internal/gateway/signin"
+	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/process"
@@ -67,7 +68,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks, History: history, Streets: roads, Dir: c.Dir})
+	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks, History: history, OwnMaps: store.Folder(c.Dir), Streets: roads, Dir: c.Dir})
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gateway.GCPercent)
 	}
@@ -87,5 +88,5 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	web.Mount(p.Mux, c.Page)
 	p.Metrics.MustRegister(server.Collector())
 	p.Ready(server.Healthy)
-	return p.Serve(ctx, withStore(ctx, server, history, server.Control.SwapRecord))
+	return p.Serve(ctx, withStore(ctx, withMaps(ctx, server, c.Dir, history, p.Log), history, server.Control.SwapRecord))
 }

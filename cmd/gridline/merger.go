@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/merger"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/process"
@@ -41,6 +42,7 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 		Log:          p.Log,
 		Metrics:      p.Metrics,
 		Store:        history,
+		OwnMaps:      store.Folder(c.Dir),
 		Folder:       p.Folder(),
 		MemoryLimit:  limit,
 		Cores:        min(process.Cores(), float64(cmp.Or(c.Workers, merger.MaxWorkers))),
@@ -50,5 +52,5 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 		Wall:         func() int64 { return time.Now().UnixMilli() },
 	})
 	p.Ready(m.Ready)
-	return p.Serve(ctx, withStore(ctx, m, history, nil))
+	return p.Serve(ctx, withStore(ctx, withMaps(ctx, m, c.Dir, history, p.Log), history, nil))
 }

@@ -1,10 +1,17 @@
 package main
 
 import (
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/history/networkfiles"
 	"github.com/gridline/gridline/internal/lab/harness"
 )
 
@@ -37,4 +44,33 @@ func TestANetworkAndItsRulesGoToAnotherClusterByBackupOrByDump(t *testing.T) {
 			t.Errorf("applying again gives %+v", n)
 		}
 	}
+}
+
+func TestANetworkIsAnsweredAfterItsStoreIsEmptiedAndAllHaveRestarted(t *testing.T) {
+	t.Parallel()
+	d := desk{upFromExtract(t, besideAMotorway), t}
+	d.run("query add-streets --window 1s --refresh 1s")
+	await := func(what string, done func() bool) {
+		t.Helper()
+		for deadline := time.Now().Add(harness.Timeout); !done(); time.Sleep(50 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("waited in vain for %s", what)
+			}
+		}
+	}
+	maps := func(folder string) int {
+		return len(must(filepath.Glob(filepath.Join(d.Dir, folder, networkfiles.Folder, "*", "map.*"))))
+	}
+	await("the nodes' copies", func() bool { return maps("*-0") == 2 })
+	check(t, d.Process.Signal(syscall.SIGTERM))
+	<-d.Ended
+	check(t, os.RemoveAll(filepath.Join(d.Dir, "history", networkfiles.Folder)))
+
+	d.Up(t)
+	c, restarted := d.Connect(t), time.Now().UnixMilli()
+	await("a segment's answer", func() bool {
+		latest, _ := c.FindLatest(t.Context(), client.Search{})
+		return slices.ContainsFunc(latest.Answers, func(a api.Answer) bool { return a.Status == api.Empty && a.EndMS > restarted })
+	})
+	await("the store's copy", func() bool { return maps("history") == 1 })
 }

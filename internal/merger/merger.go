@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/gridline/gridline/internal/history/networkfiles"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/merger/arrivals"
 	"github.com/gridline/gridline/internal/merger/budget"
@@ -44,6 +45,7 @@ type Config struct {
 	Log          *slog.Logger
 	Metrics      prometheus.Registerer
 	Store        store.Store // of history; without one no bins are written
+	OwnMaps      store.Store // the node's copies of the networks' maps; may be nil
 	Folder       disk.Folder // the node's own; without one it keeps no stamps
 
 	MemoryLimit int     // bytes, for the whole process
@@ -148,7 +150,7 @@ func New(env node.Env, c Config) *Merger {
 		speculative: speculative.Frames{},
 		outbox:      answers,
 		tables:      network.NewOutbox(env, c.Run, memory.answers/2),
-		maps:        &network.Maps{Env: env, Store: c.Store, Log: c.Log},
+		maps:        &network.Maps{Env: env, Files: networkfiles.Copies{Own: c.OwnMaps, Shared: c.Store}, Log: c.Log},
 		maskChanges: map[city.StationID]int{},
 		budget:      scheduler,
 	}

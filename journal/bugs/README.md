@@ -161,6 +161,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [New mergers waited five minutes for a bucket that was emptied](new-mergers-waited-for-an-emptied-bucket.md)
 - [A gateway and a merger with the same wrong store keep the cluster's mark](a-wrong-machine-keeps-the-stores-mark.md)
 - [A store that is put back forgets a deleted query](a-store-that-is-put-back-forgets-a-deleted-query.md)
+- [A network's map had one copy](a-map-had-one-copy.md)
 
 ## Wrong answer
 

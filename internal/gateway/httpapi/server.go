@@ -44,6 +44,7 @@ type Options struct {
 	Log      *slog.Logger
 	Webhooks webhook.Allowlist
 	History  store.Store
+	OwnMaps  store.Store  // the gateway's copies of the networks' maps; may be nil
 	Streets  *streets.Map // may be nil
 	Dir      string       // the gateway's folder; may be empty
 
@@ -69,7 +70,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	b := newBackend(host)
 	if o.History != nil {
 		b.LoadMap = func(version string) (*roads.Map, error) {
-			m, err := networkfiles.Read(ctx, o.History, version)
+			m, err := networkfiles.Copies{Own: o.OwnMaps, Shared: o.History}.Read(ctx, version)
 			if err != nil && ctx.Err() == nil {
 				o.Log.Error("cannot load a network's map, so its windows are gaps here", "error", err)
 			}

@@ -20,39 +20,49 @@ const Folder = "_networks"
 
 const fileName = "map.cbor.zst"
 
+func nameOf(version string) string { return path.Join(Folder, version, fileName) }
+
 // Write stores a map durably.
 func Write(ctx context.Context, s store.Store, m *roads.Map) error {
 	file, err := m.Encode()
 	if err != nil {
 		return err
 	}
-	return s.Write(ctx, path.Join(Folder, m.Version(), fileName), file)
+	return s.Write(ctx, nameOf(m.Version()), file)
 }
 
 // Read loads a version's map, which takes about half a second for a million segments. The error matches fs.ErrNotExist if the store lacks it.
-func Read(ctx context.Context, s store.Store, version string) (*roads.Map, error) {
-	m, err := read(ctx, s, path.Join(Folder, version))
+func Read(ctx context.Context, s store.Store, version string) (m *roads.Map, _ error) {
+	file, err := readFile(ctx, s, version)
+	if err == nil {
+		m, err = roads.DecodeMap(file)
+	}
 	if err == nil && m.Version() != version {
 		err = fmt.Errorf("it holds version %s", m.Version())
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the map %s in the store of history: %w", path.Join(Folder, version, fileName), err)
+		return nil, fmt.Errorf("the map %s in the store of history: %w", nameOf(version), err)
 	}
 	return m, nil
 }
 
-func read(ctx context.Context, s store.Store, folder string) (*roads.Map, error) {
-	entries, err := s.List(ctx, folder)
+func readFile(ctx context.Context, s store.Store, version string) ([]byte, error) {
+	size, err := sizeOf(ctx, s, version)
 	if err != nil {
 		return nil, err
 	}
+	file := make([]byte, size)
+	return file, s.ReadAt(ctx, nameOf(version), file, 0)
+}
+
+func sizeOf(ctx context.Context, s store.Store, version string) (int64, error) {
+	entries, err := s.List(ctx, path.Join(Folder, version))
+	if err != nil {
+		return 0, err
+	}
 	i := slices.IndexFunc(entries, func(e store.Entry) bool { return e.Name == fileName })
 	if i < 0 {
-		return nil, fs.ErrNotExist
+		return 0, fs.ErrNotExist
 	}
-	file := make([]byte, entries[i].Size)
-	if err := s.ReadAt(ctx, path.Join(folder, fileName), file, 0); err != nil {
-		return nil, err
-	}
-	return roads.DecodeMap(file)
+	return entries[i].Size, nil
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/history/networkfiles"
-	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/roads/tally"
@@ -24,7 +23,7 @@ const (
 // Maps are the versions of networks that a merger has loaded, for all its territories.
 type Maps struct {
 	Env   node.Env
-	Store store.Store
+	Files networkfiles.Copies
 	Log   *slog.Logger
 
 	versions map[string]*version
@@ -54,7 +53,7 @@ func (m *Maps) Atlas(now node.Now, c *city.City, name string) *tally.Atlas {
 	var atlas *tally.Atlas
 	var err error
 	m.loading = true
-	m.Env.Background(func() { atlas, err = load(m.Store, c, name) }, func(now node.Now) {
+	m.Env.Background(func() { atlas, err = load(m.Files, c, name) }, func(now node.Now) {
 		if err != nil && v.err == nil {
 			m.Log.Error("cannot load a network, so its queries get gaps", "version", name, "error", err)
 		}
@@ -63,13 +62,13 @@ func (m *Maps) Atlas(now node.Now, c *city.City, name string) *tally.Atlas {
 	return nil
 }
 
-func load(s store.Store, c *city.City, version string) (*tally.Atlas, error) {
-	if s == nil {
+func load(files networkfiles.Copies, c *city.City, version string) (*tally.Atlas, error) {
+	if files.Shared == nil {
 		return nil, errors.New("this merger has no store of history, in which the networks' maps are")
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), loadTimeout)
 	defer cancel()
-	m, err := networkfiles.Read(ctx, s, version)
+	m, err := files.Read(ctx, version)
 	if err != nil {
 		return nil, err
 	}
