@@ -449,20 +449,28 @@ func TestDelayedReadingsAreShedBeforePunctualOnes(t *testing.T) {
 	}
 }
 
-func TestABacklogLeavesRoomInTheCPUAndIsTakenWholeOnceItFits(t *testing.T) {
-	var now node.Now
+func TestABacklogLeavesRoomInTheCPUAndTheUplinkAndIsTakenWholeOnceItFits(t *testing.T) {
 	var used node.Usage
-	m := Meter{Usage: func(node.Now) node.Usage { return used }}
-	const live = 0.2
-	for _, backlog := range []float64{3, 0.3} {
-		load := 0.0
-		for range 12 {
-			load = min(1, live+backlog*(1-m.ShedsDelayed().Fraction()))
-			now.Mono, used.CPU = now.Mono+time.Second, used.CPU+time.Duration(load*float64(time.Second))
-			m.Busy(now)
-		}
-		if want := min(live+backlog, delayedCPUUpTo); math.Abs(load-want) > 0.02 {
-			t.Errorf("with a backlog that would take %v of the CPU, %.2f is used", backlog, load)
+	for _, resource := range []struct {
+		name string
+		used *time.Duration
+		most float64
+	}{{"CPU", &used.CPU, 0.85}, {"uplink", &used.Uplink, 0.6}} {
+		var now node.Now
+		used = node.Usage{}
+		m := Meter{Usage: func(node.Now) node.Usage { return used }}
+		const live = 0.2
+		for _, backlog := range []float64{3, 0.3} {
+			load := 0.0
+			for range 12 {
+				load = min(1, live+backlog*(1-m.ShedsDelayed().Fraction()))
+				now.Mono += time.Second
+				*resource.used += time.Duration(load * float64(time.Second))
+				m.Busy(now)
+			}
+			if want := min(live+backlog, resource.most); math.Abs(load-want) > 0.02 {
+				t.Errorf("with a backlog that would take %v of the %s, %.2f is used", backlog, resource.name, load)
+			}
 		}
 	}
 }
