@@ -123,8 +123,10 @@ func (s *Subscription) NextBatch(batch []api.Answer) ([]api.Answer, error) {
 		return batch, err
 	}
 	for batch = append(batch, a); s.link.buffered(); {
-		if fresh, _ := s.read(&a); fresh { // reading what is buffered cannot fail
-			batch = append(batch, a)
+		n := len(batch)
+		batch = slices.Grow(batch, 1)
+		if fresh, _ := s.read(&batch[:n+1][n]); fresh { // reading what is buffered cannot fail
+			batch = batch[:n+1]
 		}
 	}
 	return batch, nil

@@ -53,22 +53,22 @@ func (f *columnFormat) sendTable() error {
 	}
 	parts, mark := slices.Collect(slices.Chunk(segments, rowsPerBatch)), f.mark()
 	f.encoded = append(f.encoded, make([][]byte, batches-len(f.encoded))...)
-	parallel.For(cap(batchEncoders()), len(parts), func(i int) {
-		e := <-batchEncoders()
-		defer func() { batchEncoders() <- e }()
-		after := left + len(segments) - i*rowsPerBatch - len(parts[i])
-		f.encoded[i] = e.encode(f.encoded[i][:0], &whole, parts[i], after, mark, compressed != nil)
-	})
 	if compressed != nil {
 		compressed.passThrough()
 		defer compressed.compressAgain()
 	}
-	for _, batch := range f.encoded[:len(parts)] {
-		if _, err := f.stream.Write(batch); err != nil {
-			return err
+	var err error
+	parallel.InOrder(cap(batchEncoders()), len(parts), func(i int) {
+		e := <-batchEncoders()
+		defer func() { batchEncoders() <- e }()
+		after := left + len(segments) - i*rowsPerBatch - len(parts[i])
+		f.encoded[i] = e.encode(f.encoded[i][:0], &whole, parts[i], after, mark, compressed != nil)
+	}, func(i int) {
+		if err == nil {
+			_, err = f.stream.Write(f.encoded[i])
 		}
-	}
-	return nil
+	})
+	return err
 }
 
 // A batchEncoder makes record batches that can be put into any stream of columns.

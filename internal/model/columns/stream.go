@@ -87,7 +87,13 @@ type Reader struct {
 	stream     *ipc.Reader
 	next, rows int
 	memory     blocks
+
+	batch arrow.RecordBatch // that is being read
+	ahead chan error        // unless it is nil, the next batch is on its way
 }
+
+// aheadFrom is the rows of a batch after which the next is received and decompressed while its own are read. That takes as long as they do.
+const aheadFrom = 2048
 
 // NewReader reads nothing until the first NextBatch.
 func NewReader(from io.Reader) *Reader {
@@ -96,17 +102,27 @@ func NewReader(from io.Reader) *Reader {
 	return r
 }
 
-// NextBatch waits for the whole of the next batch.
+// NextBatch waits for the whole of the next batch. The source may be read again before the next call, until it fails.
 func (r *Reader) NextBatch() (m Mark, err error) {
-	if r.stream == nil {
-		if r.stream, err = open(r.from); err != nil {
-			return m, err
-		}
+	if r.ahead != nil {
+		err, r.ahead = <-r.ahead, nil
+	} else {
+		err = r.receive()
 	}
-	if !r.stream.Next() {
-		return m, cmp.Or(r.stream.Err(), io.EOF)
+	if err != nil {
+		return m, err
+	}
+	if r.batch != nil {
+		r.batch.Release()
 	}
 	batch := r.stream.RecordBatch()
+	batch.Retain()
+	r.batch = batch
+	if batch.NumRows() >= aheadFrom {
+		ahead := make(chan error, 1)
+		r.ahead = ahead
+		go func() { ahead <- r.receive() }()
+	}
 	for i, c := range r.columns {
 		c.load(batch.Column(i).Data())
 	}
@@ -115,8 +131,40 @@ func (r *Reader) NextBatch() (m Mark, err error) {
 	return Mark{EventID: metadata[eventIDKey], Isolated: metadata[isolatedKey] == "true"}, nil
 }
 
+func (r *Reader) receive() (err error) {
+	if r.stream == nil {
+		if r.stream, err = open(r.from); err != nil {
+			return err
+		}
+	}
+	if !r.stream.Next() {
+		return cmp.Or(r.stream.Err(), io.EOF)
+	}
+	return nil
+}
+
+// A recycler gives a batch the memory of an earlier one, which need not be cleared since all of it is read into.
+type recycler struct{ freed sync.Pool }
+
+var bodies recycler
+
+func (r *recycler) Allocate(size int) []byte {
+	if b, _ := r.freed.Get().(*[]byte); b != nil && cap(*b) >= size && cap(*b) <= 4*size {
+		return (*b)[:size]
+	}
+	return make([]byte, size, size+size/8)
+}
+
+func (r *recycler) Reallocate(size int, b []byte) []byte {
+	grown := r.Allocate(size)
+	copy(grown, b)
+	return grown
+}
+
+func (r *recycler) Free(b []byte) { r.freed.Put(&b) }
+
 func open(from io.Reader) (*ipc.Reader, error) {
-	stream, err := ipc.NewReader(from)
+	stream, err := ipc.NewReader(from, ipc.WithAllocator(&bodies))
 	if err != nil {
 		return nil, err
 	}

@@ -273,29 +273,37 @@ func (s *Summer) addRecord(record []byte, step reading.Second) {
 	if flags&isRounded != 0 {
 		s.addRounded(r, t.Weight)
 	} else if r.more() {
-		s.addExact(r)
+		s.addExact(record[r.at:])
 	}
 }
 
-func (r *numbers) entry() (step uint32, multiple uint64) {
-	first := r.next()
-	if first&1 == 0 {
-		return uint32(first >> 1), 1
+// longEntry has the bits of an entry's first byte which say that more bytes follow. Few have any, so the loops below take the others by themselves.
+const longEntry = 0x81
+
+// entryAt returns the entry at an index, and the index after it.
+func entryAt(entries []byte, at int) (step uint32, multiple uint64, next int) {
+	r := numbers{entries, at}
+	first, multiple := r.next(), 1
+	if first&1 != 0 {
+		multiple = r.next() + 2
 	}
-	return uint32(first >> 1), r.next() + 2
+	return uint32(first >> 1), multiple, r.at
 }
 
-func (s *Summer) addExact(r numbers) {
-	first := r
-	least, _ := first.entry()
+func (s *Summer) addExact(entries []byte) {
+	least, _, _ := entryAt(entries, 0)
 	var speed uint32
-	for byDistance := s.sum.weight == reading.ByDistance; r.more(); {
-		step, weight := r.entry()
-		speed += step
-		if byDistance {
-			weight *= uint64(speed)
+	ofSpeed, ofOne := uint64(0), uint64(1) // what a reading weighs
+	if s.sum.weight == reading.ByDistance {
+		ofSpeed, ofOne = speeds-1, 0
+	}
+	for at := 0; at < len(entries); {
+		step, multiple, next := uint32(entries[at]>>1), uint64(1), at+1
+		if entries[at]&longEntry != 0 {
+			step, multiple, next = entryAt(entries, at)
 		}
-		s.add(speed, weight)
+		speed, at = speed+step, next
+		s.add(speed, multiple*(uint64(speed)&ofSpeed|ofOne))
 	}
 	s.include(least, speed)
 }
@@ -305,13 +313,15 @@ func (s *Summer) addRounded(r numbers, weight uint64) {
 	s.sum.Slack += slack
 	s.include(least, greatest)
 	s.add(least, 1)
-	left := weight - 2
-	for speed := least; r.more() && left > 0; {
-		step, units := r.entry()
-		speed += step
+	left, entries, speed := weight-2, r.bytes, least
+	for at := r.at; at < len(entries) && left > 0; {
+		step, units, next := uint32(entries[at]>>1), uint64(1), at+1
+		if entries[at]&longEntry != 0 {
+			step, units, next = entryAt(entries, at)
+		}
 		part := min(units*unit, left)
+		speed, at, left = speed+step, next, left-part
 		s.add(speed, part)
-		left -= part
 	}
 	s.add(greatest, left+1)
 }

@@ -69,6 +69,10 @@ type Summer struct {
 	used            [speeds / 64]uint64
 	least, greatest uint32
 
+	// The memory of the sum's lists.
+	ranked  [speeds]reading.Speed
+	running [speeds]uint64
+
 	// A piece's readings and records in order of segment, each with its source, and where those of each segment end.
 	readings             []sourcedReading
 	records, unsorted    []record
@@ -117,7 +121,7 @@ func (s *Summer) Each(sources []Source, piece int, weight reading.Weight, visit 
 }
 
 func (s *Summer) begin(weight reading.Weight) {
-	s.sum = Sum{Ranked: sketch.Ranked{Speeds: s.sum.Speeds, Running: s.sum.Running}, Steps: s.sum.Steps[:0], weight: weight}
+	s.sum = Sum{Steps: s.sum.Steps[:0], weight: weight}
 	s.least, s.greatest = speeds-1, 0
 }
 
@@ -220,15 +224,16 @@ func (s *Summer) rank() {
 	if s.sum.weight == reading.ByDistance {
 		s.used[0] &^= 1 // a standing vehicle weighs nothing
 	}
-	list, running, total := s.sum.Speeds[:0], s.sum.Running[:0], uint64(0)
+	var n, total uint64
 	for word := s.least / 64; word <= s.greatest/64; word++ {
 		for set := s.used[word]; set != 0; set &= set - 1 {
 			speed := (64*word + uint32(bits.TrailingZeros64(set))) % speeds
 			total += s.weights[speed]
 			s.weights[speed] = 0
-			list, running = append(list, reading.Speed(speed)), append(running, total)
+			s.ranked[n%speeds], s.running[n%speeds] = reading.Speed(speed), total
+			n++
 		}
 		s.used[word] = 0
 	}
-	s.sum.Speeds, s.sum.Running = list, running
+	s.sum.Speeds, s.sum.Running = s.ranked[:n], s.running[:n]
 }
