@@ -109,10 +109,11 @@ func (h *History) answerAtCutoffs(ctx context.Context, queries []*view.Query, p 
 
 // sources returns what is to be read.
 func (r *request) sources(ctx context.Context) (_ []source, err error) {
+	list := r.History.catalog
 	if r.segments != nil {
-		return r.segments.plan(r.period), nil
+		list = r.segments.catalog
 	}
-	if r.catalog, err = r.History.catalog(ctx, r.period.from, r.period.to); err != nil {
+	if r.catalog, err = list(ctx, r.period.from, r.period.to); err != nil {
 		return nil, err
 	}
 	return r.plan(r.catalog, r.period), nil
@@ -202,13 +203,18 @@ func (p *pass) run(ctx context.Context, s source, readingBins chan struct{}) (er
 			return selected && want.from <= start && start < want.to
 		}
 		r := sumReader{store: p.Store, want: &want, selects: selects, visit: p.add}
-		if err := r.read(ctx, s.sums); err == nil {
+		if p.segments != nil {
+			err = p.segments.readSums(ctx, s.sums, want, selects, p.add)
+		} else {
+			err = r.read(ctx, s.sums)
+		}
+		if err == nil {
 			p.flush()
 			return nil
 		} else if err := p.discardIfDamaged(ctx, s.sums, err); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		want.least = r.done + 1
+		want.least, err = r.done+1, nil
 	}
 	readingBins <- struct{}{}
 	defer func() { <-readingBins }()
@@ -220,7 +226,7 @@ func (p *pass) run(ctx context.Context, s source, readingBins chan struct{}) (er
 	})
 	for midnight := s.from; midnight < s.to && err == nil; midnight += day {
 		if p.segments != nil {
-			err = p.segments.read(ctx, midnight, p.period, want, addRow)
+			err = p.segments.read(ctx, midnight, p.catalog.segments[midnight], p.period, want, addRow)
 		} else {
 			err = p.read(ctx, midnight, p.catalog.bins[midnight], &want, addRow)
 		}

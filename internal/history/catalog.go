@@ -33,10 +33,13 @@ func monthOf(s reading.Second) span {
 
 func dayAt(midnight reading.Second) span { return span{midnight, midnight + day} }
 
-// A catalog is the files of some days, by their midnights.
+// A catalog is the files of some days, by their midnights. They are either those of one query on a network, or those of all other queries.
 type catalog struct {
 	bins map[reading.Second][]file
 	sums map[reading.Second][]sumFile
+
+	network  uint64                           // that query's first generation, or 0
+	segments map[reading.Second][]segmentFile // in place of bins; a file with additions to a day is also among that day's
 }
 
 // lastDate is the last second whose year has four digits.
@@ -60,7 +63,7 @@ func (h *History) catalog(ctx context.Context, from, to reading.Second) (*catalo
 	if err != nil {
 		return nil, err
 	}
-	c := &catalog{bins: map[reading.Second][]file{}, sums: map[reading.Second][]sumFile{}}
+	c := &catalog{bins: map[reading.Second][]file{}}
 	second, err := h.listDays(ctx, h.Cluster, from, to)
 	either := maps.Clone(first)
 	maps.Copy(either, second)
@@ -74,39 +77,54 @@ func (h *History) catalog(ctx context.Context, from, to reading.Second) (*catalo
 	if err != nil || to-from < hour {
 		return c, err
 	}
-	sums, err := h.listDays(ctx, path.Join(h.Cluster, sumsFolder), from, to)
-	for midnight, entries := range sums {
-		for _, e := range entries {
-			f := sumFile{Entry: e, path: path.Join(h.sumsOf(midnight), e.Name)}
-			if _, malformed := fmt.Sscanf(e.Name+"\n", sumName+"\n", &f.unit, &f.digest, &f.first, &f.last, &f.lastArrivalMS, &f.blocks); malformed != nil {
-				f.unit = 0
-			}
-			c.sums[midnight] = append(c.sums[midnight], f)
-		}
-		slices.SortFunc(c.sums[midnight], func(a, b sumFile) int { return cmp.Compare(a.first, b.first) })
-	}
+	c.sums, err = h.listSums(ctx, sumsFolder, from, to)
 	return c, err
 }
 
-func (h *History) sumsOf(midnight reading.Second) string {
-	return path.Join(h.Cluster, sumsFolder, nameOfDay(midnight))
+func (h *History) listSums(ctx context.Context, folder string, from, to reading.Second) (map[reading.Second][]sumFile, error) {
+	days, err := h.listDays(ctx, path.Join(h.Cluster, folder), from, to)
+	sums := map[reading.Second][]sumFile{}
+	for midnight, entries := range days {
+		for _, e := range entries {
+			f := sumFile{Entry: e, path: path.Join(h.Cluster, folder, nameOfDay(midnight), e.Name)}
+			var rest string
+			f.network, f.versions, rest = cutSegmentSumPrefix(e.Name)
+			if _, malformed := fmt.Sscanf(rest+"\n", sumName+"\n", &f.unit, &f.digest, &f.first, &f.last, &f.lastArrivalMS, &f.blocks); malformed != nil {
+				f.unit = 0
+			}
+			sums[midnight] = append(sums[midnight], f)
+		}
+		slices.SortFunc(sums[midnight], func(a, b sumFile) int { return cmp.Compare(a.first, b.first) })
+	}
+	return sums, err
+}
+
+func (c *catalog) hasBins(midnight reading.Second) bool {
+	return len(c.bins[midnight])+len(c.segments[midnight]) > 0
 }
 
 // midnights returns those of the days that have bins, in order.
 func (c *catalog) midnights() []reading.Second {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.bins)), func(midnight reading.Second) bool { return len(c.bins[midnight]) == 0 })
+	all := slices.AppendSeq(slices.Collect(maps.Keys(c.bins)), maps.Keys(c.segments))
+	slices.Sort(all)
+	return slices.DeleteFunc(all, func(midnight reading.Second) bool { return !c.hasBins(midnight) })
 }
 
 // digest is a hash of the names of some days' files. Those have a hash of their contents, so it changes with any bin.
 func (c *catalog) digest(days span) uint64 {
 	hash := xxhash.New()
+	add := func(e *store.Entry) {
+		_, _ = hash.WriteString(e.Name)
+		if e.Until != 0 {
+			_, _ = fmt.Fprint(hash, e.Until)
+		}
+	}
 	for midnight := days.from; midnight < days.to; midnight += day {
 		for i := range c.bins[midnight] {
-			f := &c.bins[midnight][i]
-			_, _ = hash.WriteString(f.Name)
-			if f.Until != 0 {
-				_, _ = fmt.Fprint(hash, f.Until)
-			}
+			add(&c.bins[midnight][i].Entry)
+		}
+		for i := range c.segments[midnight] {
+			add(&c.segments[midnight][i].Entry)
 		}
 		_, _ = hash.WriteString("/")
 	}

@@ -277,21 +277,21 @@ func appendFacts(b []byte, facts []observation.Facts) []byte {
 	return b
 }
 
-// readFacts undoes appendFacts.
-func readFacts(b []byte) (facts [chunkSegments]observation.Facts, ok bool) {
+// readFacts undoes appendFacts. It leaves out the last segments if all was normal for those.
+func readFacts(b []byte) (facts []observation.Facts, ok bool) {
 	r := sectionReader{rest: b}
-	for next := uint64(0); len(r.rest) > 0; {
+	for len(r.rest) > 0 {
 		n := r.number()
 		f := observation.Facts{Unobserved: math.Float64frombits(bits.ReverseBytes64(r.number()))}
 		f.Refused, f.Saved, f.Shed = r.number(), r.number(), r.number()
 		for silent := r.number(); silent > 0 && !r.bad; silent-- {
 			f.Silent = append(f.Silent, city.StationID(r.number()))
 		}
-		if n > chunkSegments-next || !(f.Unobserved >= 0) {
-			return facts, false
+		if n > uint64(chunkSegments-len(facts)) || !(f.Unobserved >= 0) {
+			return nil, false
 		}
-		for end := next + n; next < end; next++ {
-			facts[next] = f
+		for range n {
+			facts = append(facts, f)
 		}
 	}
 	return facts, !r.bad

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"path"
 	"slices"
 	"sync"
 
@@ -37,6 +36,9 @@ type sumFile struct {
 	first, last   uint64 // generations
 	lastArrivalMS int64
 	blocks        int
+
+	network  uint64   // as in a catalog
+	versions []string // of that query's network
 }
 
 // A sumBlock is an entry of the index.
@@ -47,7 +49,8 @@ const sumBlockSize = 5 * 8
 // A sumWriter makes files of terms that come in order. Together they are for all generations.
 type sumWriter struct {
 	store  store.Store
-	folder string
+	prefix string // of the files' paths
+	most   int    // bytes, after which a file ends with its block
 	open   sumFile
 	data   []byte
 	blocks []sumBlock
@@ -56,7 +59,7 @@ type sumWriter struct {
 func (w *sumWriter) add(ctx context.Context, t *term, lastArrivalMS int64) error {
 	n := len(w.blocks)
 	if n == 0 || w.blocks[n-1].Last != t.generation && w.blocks[n-1].Size >= sumBlockBytes {
-		if len(w.data) >= sumFileBytes {
+		if len(w.data) >= w.most {
 			if err := w.finish(ctx, t.generation-1); err != nil {
 				return err
 			}
@@ -78,7 +81,7 @@ func (w *sumWriter) finish(ctx context.Context, last uint64) error {
 	index, _ := binary.Append(nil, binary.LittleEndian, w.blocks)
 	w.data = binary.LittleEndian.AppendUint64(append(w.data, index...), xxhash.Sum64(index))
 	f := &w.open
-	err := w.store.Write(ctx, path.Join(w.folder, fmt.Sprintf(sumName, f.unit, f.digest, f.first, last, f.lastArrivalMS, len(w.blocks))), w.data)
+	err := w.store.Write(ctx, w.prefix+fmt.Sprintf(sumName, f.unit, f.digest, f.first, last, f.lastArrivalMS, len(w.blocks)), w.data)
 	f.first, f.lastArrivalMS, w.data, w.blocks = last+1, 0, w.data[:0], w.blocks[:0]
 	return err
 }
@@ -110,6 +113,9 @@ func (t *term) encode(to []byte) []byte {
 	previous := int32(0)
 	for i, speed := range t.speeds {
 		to, previous = binary.AppendUvarint(binary.AppendUvarint(to, uint64(speed-previous)), uint64(t.weights[i])), speed
+	}
+	if t.closeCalls > 0 {
+		to = binary.AppendUvarint(to, t.closeCalls)
 	}
 	binary.LittleEndian.PutUint32(to[at:], uint32(len(to)-at))
 	return to
@@ -161,6 +167,16 @@ func (t *term) decode(v varints) {
 		speeds[i], weights[i] = int32(speed), int64(weight)
 	}
 	t.speeds, t.weights = speeds, weights
+	if at < len(v) {
+		t.closeCalls, _ = v.at(at)
+	}
+}
+
+// take returns a term that was decoded, with memory that neither its reader nor the next term uses.
+func (t *term) take() term {
+	own := *t
+	own.cohorts, t.speeds, t.weights = slices.Clone(t.cohorts), nil, nil
+	return own
 }
 
 // A sumReader reads files of sums in order of generation. If it fails, it has visited all the terms of the generations up to done, and no other.

@@ -1,12 +1,14 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"maps"
 	"math"
 	"math/bits"
+	"path"
 	"runtime"
 	"slices"
 	"time"
@@ -21,21 +23,52 @@ import (
 // Sums are only a cache. Their names say which files they were made from, and a reader uses them only while a day has just those.
 // So whatever adds, replaces or removes bins need not know of them.
 func (h *History) Sum(ctx context.Context, settled time.Time) error {
-	c, err := h.catalog(ctx, h.TendFrom, everything.to)
-	if err != nil {
-		return err
+	catalogs, err := h.catalogs(ctx, h.TendFrom)
+	for _, c := range catalogs {
+		err = errors.Join(err, h.sum(ctx, c, settled))
 	}
+	return err
+}
+
+// catalogs returns those of all queries, from some day on, or none.
+func (h *History) catalogs(ctx context.Context, from reading.Second) ([]*catalog, error) {
+	c, err := h.catalog(ctx, from, everything.to)
+	if err != nil {
+		return nil, err
+	}
+	networks, err := h.segmentCatalogs(ctx, from, everything.to, true)
+	if err != nil {
+		return nil, err
+	}
+	catalogs := []*catalog{c}
+	for _, network := range slices.Sorted(maps.Keys(networks)) {
+		catalogs = append(catalogs, networks[network])
+	}
+	return catalogs, nil
+}
+
+// listAgain returns a newer catalog of the same queries, from some day on.
+func (h *History) listAgain(ctx context.Context, c *catalog, from reading.Second) (*catalog, error) {
+	if c.network == 0 {
+		return h.catalog(ctx, from, everything.to)
+	}
+	networks, err := h.segmentCatalogs(ctx, from, everything.to, true)
+	return cmp.Or(networks[c.network], new(catalog)), err
+}
+
+func (h *History) sum(ctx context.Context, c *catalog, settled time.Time) (err error) {
 	if err := h.removeStaleSums(ctx, c, settled); err != nil {
 		return err
 	}
 	final := reading.Second(settled.Unix()) - h.GrowsFor
 	due := slices.DeleteFunc(c.midnights(), func(midnight reading.Second) bool {
-		return midnight+day > final || c.current(ofHour, dayAt(midnight)) != nil && c.current(ofDay, dayAt(midnight)) != nil || !compacted(c.bins[midnight], settled)
+		return midnight+day > final || c.current(ofHour, dayAt(midnight)) != nil && c.current(ofDay, dayAt(midnight)) != nil ||
+			!compacted(c.bins[midnight], settled) || slices.ContainsFunc(c.segments[midnight], func(f segmentFile) bool { return f.Modified.After(settled) })
 	})
 	failures, changed := make([]error, len(due)), len(due) > 0
 	parallel.For(max(1, min(8, runtime.GOMAXPROCS(0)/4)), len(due), func(i int) { failures[i] = h.sumDay(ctx, c, due[i]) })
 	if changed {
-		if c, err = h.catalog(ctx, monthOf(h.TendFrom).from, everything.to); err != nil {
+		if c, err = h.listAgain(ctx, c, monthOf(h.TendFrom).from); err != nil {
 			return err
 		}
 	}
@@ -73,18 +106,32 @@ func (h *History) removeStaleSums(ctx context.Context, c *catalog, by time.Time)
 	return nil
 }
 
-func (h *History) newSummer(ctx context.Context, c *catalog, u unit, days span) *summer {
-	return &summer{ctx: ctx, writer: sumWriter{store: h.Store, folder: h.sumsOf(days.from), open: sumFile{unit: u, digest: c.digest(days)}}}
+func (h *History) newSummer(ctx context.Context, c *catalog, u unit, days span, versions []string) *summer {
+	w := sumWriter{store: h.Store, prefix: path.Join(h.Cluster, sumsFolder, nameOfDay(days.from)) + "/", most: sumFileBytes, open: sumFile{unit: u, digest: c.digest(days)}}
+	if c.network != 0 {
+		w.prefix, w.most = path.Join(h.Cluster, segmentSumsFolder, nameOfDay(days.from), segmentSumPrefix(c.network, versions)), segmentSumFileBytes
+	}
+	return &summer{ctx: ctx, writer: w}
 }
 
 func (h *History) sumDay(ctx context.Context, c *catalog, midnight reading.Second) error {
-	hours, whole := h.newSummer(ctx, c, ofHour, dayAt(midnight)), h.newSummer(ctx, c, ofDay, dayAt(midnight))
+	if c.network != 0 {
+		return h.sumSegmentsOfDay(ctx, c, midnight)
+	}
+	return h.sumRows(ctx, c, midnight, nil, func(visit func(*Bin) error) error {
+		return h.merge(ctx, c.bins[midnight], &selection{to: everything.to, forAnswers: true}, false, visit)
+	})
+}
+
+// sumRows writes the sums of a day, given a function that visits its rows in order.
+func (h *History) sumRows(ctx context.Context, c *catalog, midnight reading.Second, versions []string, each func(visit func(*Bin) error) error) error {
+	hours, whole := h.newSummer(ctx, c, ofHour, dayAt(midnight), versions), h.newSummer(ctx, c, ofDay, dayAt(midnight), versions)
 	var rows chain
 	add := func(t *term) {
 		hours.add(t, t.start/hour*hour, rows.awaited.arrivalMS)
 		whole.add(t, midnight, rows.awaited.arrivalMS)
 	}
-	err := h.merge(ctx, c.bins[midnight], &selection{to: everything.to, forAnswers: true}, false, func(b *Bin) error {
+	err := each(func(b *Bin) error {
 		rows.next(b, math.MaxInt64, add)
 		return hours.err
 	})
@@ -98,13 +145,15 @@ func (h *History) sumDay(ctx context.Context, c *catalog, midnight reading.Secon
 // sumMonth does nothing until each of the month's days has its sums. It takes a few queries at a time, to bound memory.
 func (h *History) sumMonth(ctx context.Context, c *catalog, month span) error {
 	var days [][]sumFile
+	var versions []string
 	bytesUpTo := map[uint64]uint64{math.MaxUint64: sumReadBytes} // of the blocks that end with a generation
 	for midnight := month.from; midnight < month.to; midnight += day {
 		files := c.current(ofDay, dayAt(midnight))
-		if days = append(days, files); files == nil && len(c.bins[midnight]) > 0 {
+		if days = append(days, files); files == nil && c.hasBins(midnight) {
 			return nil
 		}
 		for i := range files {
+			versions = append(versions, files[i].versions...)
 			blocks, err := readSumIndex(ctx, h.Store, &files[i])
 			if err != nil {
 				return h.discardIfDamaged(ctx, files, err)
@@ -114,7 +163,11 @@ func (h *History) sumMonth(ctx context.Context, c *catalog, month span) error {
 			}
 		}
 	}
-	whole, lastArrivalMS := h.newSummer(ctx, c, ofMonth, month), lastArrivalOf(slices.Concat(days...))
+	versions, ok := inKeyOrder(versions)
+	if !ok {
+		return nil
+	}
+	whole, lastArrivalMS := h.newSummer(ctx, c, ofMonth, month, versions), lastArrivalOf(slices.Concat(days...))
 	var first, bytes uint64
 	for _, last := range slices.Sorted(maps.Keys(bytesUpTo)) {
 		if bytes += bytesUpTo[last]; bytes < sumReadBytes {
@@ -123,8 +176,7 @@ func (h *History) sumMonth(ctx context.Context, c *catalog, month span) error {
 		terms := map[uint64][]term{}
 		for _, files := range days {
 			r := sumReader{store: h.Store, want: &selection{least: first, beyond: last + 1}, visit: func(t *term) {
-				terms[t.generation] = append(terms[t.generation], *t)
-				t.speeds, t.weights = nil, nil
+				terms[t.generation] = append(terms[t.generation], t.take())
 			}}
 			if err := r.read(ctx, files); err != nil {
 				return h.discardIfDamaged(ctx, files, err)

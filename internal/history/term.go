@@ -40,7 +40,7 @@ type wholeBins struct {
 	fullest                                   uint64  // the most readings in any one
 	unjudgedBins                              float64 // how much of facts.Unobserved is for imported rows that are counted as unjudged
 
-	closeCalls uint64 // only of segments, which have no stored sums
+	closeCalls uint64 // only of segments
 
 	unfinished  int            // further bins, which lack an addition
 	lackingFrom reading.Second // the first bin of arrival that those lack, or 0
@@ -85,7 +85,10 @@ func (c *chain) next(b *Bin, arrivedBeforeMS int64, visit func(*term)) {
 	t.unjudgedUnknown, t.cohorts = !known, b.Cohorts
 	if b.NextArrivalMS != 0 && b.NextArrivalMS < arrivedBeforeMS {
 		c.awaited = key{b.Generation, b.StartMS, b.NextArrivalMS}
-		c.hold(*t)
+		// With a long late_s most additions are empty, and only lead on to the next.
+		if b.ArrivalMS == 0 || b.Count > 0 || t.unjudged != (reading.Unjudged{}) || t.unjudgedUnknown {
+			c.hold(*t)
+		}
 		return
 	}
 	t.fullest = b.Count

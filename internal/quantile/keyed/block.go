@@ -75,16 +75,26 @@ func (rs *Records) Add(offset int, sum *Sum, r Rounding) {
 	rs.next = offset + 1
 }
 
-// Read returns what some records from a file have of one segment, or false if they are malformed. The sum holds until the next call.
-func (s *Summer) Read(records []byte, offset int, weight reading.Weight) (_ *Sum, ok bool) {
-	s.begin(weight)
-	s.unsorted, ok = appendRecords(s.unsorted[:0], records, 0)
-	if i := slices.IndexFunc(s.unsorted, func(r record) bool { return int(r.offset) == offset }); i >= 0 {
-		s.addRecord(records[s.unsorted[i].start:s.unsorted[i].end], 0)
+// SplitRecords puts each of some records from a file at its segment's place, and reports false if they are malformed.
+func SplitRecords(records []byte, bySegment [][]byte) (ok bool) {
+	var room [64]record
+	list, ok := appendRecords(room[:0], records, 0)
+	for _, r := range list {
+		if int(r.offset) >= len(bySegment) {
+			return false
+		}
+		bySegment[r.offset] = records[r.start:r.end]
 	}
+	return ok
+}
+
+// Read returns what one record from a file has, or false if it is malformed. An empty one has no readings. The sum holds until the next call.
+func (s *Summer) Read(record []byte, weight reading.Weight) (_ *Sum, ok bool) {
+	s.begin(weight)
+	s.addRecord(record, 0)
 	s.rank()
 	sum, n := &s.sum, len(s.sum.Speeds)
-	ok = ok && sum.Slack <= sum.Weight && sum.Standing <= sum.Count && slices.IsSorted(sum.Running) && sum.Sum/uint64(reading.MaxSpeed) <= sum.Weight && sum.SumHigh == 0 &&
+	ok = sum.Slack <= sum.Weight && sum.Standing <= sum.Count && slices.IsSorted(sum.Running) && sum.Sum/uint64(reading.MaxSpeed) <= sum.Weight && sum.SumHigh == 0 &&
 		(n == 0 && sum.Weight == 0 || n > 0 && sum.Running[n-1] == sum.Weight && sum.Speeds[n-1] <= reading.MaxSpeed)
 	if !ok {
 		*s = Summer{} // Some weights may lie outside the range that was cleared.
