@@ -57,27 +57,40 @@ func (h *History) listDays(ctx context.Context, parent string, from, to reading.
 	return days, err
 }
 
-// catalog lists the days that overlap a span. As files does, it believes only a listing that shows nothing new.
-func (h *History) catalog(ctx context.Context, from, to reading.Second) (*catalog, error) {
+// listBins lists the days that overlap a span. As files does, it believes only a listing that shows nothing new.
+func (h *History) listBins(ctx context.Context, from, to reading.Second) (map[reading.Second][]store.Entry, error) {
 	first, err := h.listDays(ctx, h.Cluster, from, to)
 	if err != nil {
 		return nil, err
 	}
-	c := &catalog{bins: map[reading.Second][]file{}}
-	second, err := h.listDays(ctx, h.Cluster, from, to)
+	days, err := h.listDays(ctx, h.Cluster, from, to)
 	either := maps.Clone(first)
-	maps.Copy(either, second)
-	for midnight := range either {
-		if slices.EqualFunc(first[midnight], second[midnight], func(a, b store.Entry) bool { return a.Name == b.Name }) {
-			c.bins[midnight] = h.parse(midnight, second[midnight])
-		} else if err == nil {
-			c.bins[midnight], err = h.files(ctx, midnight)
+	maps.Copy(either, days)
+	for _, midnight := range slices.Sorted(maps.Keys(either)) {
+		if err == nil && !slices.EqualFunc(first[midnight], days[midnight], func(a, b store.Entry) bool { return a.Name == b.Name }) {
+			days[midnight], err = h.listWhole(ctx, h.folderOf(midnight))
 		}
 	}
-	if err != nil || to-from < hour {
-		return c, err
+	return days, err
+}
+
+// catalog returns that of the queries which are on no network, for the days that overlap a span.
+func (h *History) catalog(ctx context.Context, from, to reading.Second) (*catalog, error) {
+	days, err := h.listBins(ctx, from, to)
+	if err != nil {
+		return nil, err
 	}
-	c.sums, err = h.listSums(ctx, sumsFolder, from, to)
+	return h.catalogOf(ctx, days, from, to)
+}
+
+func (h *History) catalogOf(ctx context.Context, days map[reading.Second][]store.Entry, from, to reading.Second) (_ *catalog, err error) {
+	c := &catalog{bins: map[reading.Second][]file{}}
+	for midnight, entries := range days {
+		c.bins[midnight] = h.parse(midnight, entries)
+	}
+	if to-from >= hour {
+		c.sums, err = h.listSums(ctx, sumsFolder, from, to)
+	}
 	return c, err
 }
 

@@ -49,6 +49,11 @@ func (h *History) RemoveDay(ctx context.Context, midnight reading.Second) error 
 
 func (h *History) compactDay(ctx context.Context, midnight reading.Second, entries []store.Entry, settled, expired time.Time) (err error) {
 	gone := midnight+day <= reading.Second(expired.Unix())
+	if gone {
+		if err := h.removeSegmentSums(ctx, midnight, nil); err != nil {
+			return err
+		}
+	}
 	for _, e := range entries {
 		if gone || strings.HasPrefix(e.Name, store.Unfinished) && e.Modified.Before(settled.Add(-time.Hour)) {
 			err = errors.Join(err, h.Store.Remove(ctx, path.Join(h.folderOf(midnight), e.Name)))

@@ -30,9 +30,9 @@ func (h *History) Remove(ctx context.Context, d *Deleted) error {
 	if err := h.purgeAll(ctx, time.UnixMilli(d.DeletedMS)); err != nil {
 		return err
 	}
-	catalogs, err := h.catalogs(ctx, everything.from)
-	for i := 0; err == nil && i < len(catalogs); i++ {
-		err = h.removeStaleSums(ctx, catalogs[i], time.Unix(lastDate, 0))
+	c, err := h.catalog(ctx, everything.from, everything.to)
+	if err == nil {
+		err = h.removeStaleSums(ctx, c, time.Unix(lastDate, 0))
 	}
 	if err != nil {
 		return err

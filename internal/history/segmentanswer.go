@@ -49,11 +49,15 @@ type segmentReader struct {
 
 // catalog lists all files that can have rows of the days that overlap a span.
 func (r *segmentReader) catalog(ctx context.Context, from, to reading.Second) (*catalog, error) {
-	withSums := to-from >= hour
-	if withSums { // The name of a day's sums depends on all of its files.
-		to = (to + day - 1) / day * day
+	end := to
+	if to-from >= hour { // The name of a day's sums depends on all of its files.
+		end = (to + day - 1) / day * day
 	}
-	catalogs, err := r.segmentCatalogs(ctx, from, to+schedule.MaxDelay, withSums)
+	days, err := r.listBins(ctx, from, end+schedule.MaxDelay)
+	if err != nil {
+		return nil, err
+	}
+	catalogs, err := r.segmentCatalogs(ctx, days, from, to)
 	return cmp.Or(catalogs[r.query.HistoryKey()], new(catalog)), err
 }
 

@@ -67,21 +67,18 @@ func (h *History) parseSegmentFiles(midnight reading.Second, entries []store.Ent
 	return files
 }
 
-// segmentFiles returns those of all queries in the days that overlap a span of arrival. As files does, it believes only a listing that shows nothing new.
-func (h *History) segmentFiles(ctx context.Context, from, to reading.Second) (files []segmentFile, _ error) {
-	first, err := h.listDays(ctx, h.Cluster, from, to)
-	if err != nil {
-		return nil, err
+// segmentFiles returns those of all queries in the days that overlap a span of arrival.
+func (h *History) segmentFiles(ctx context.Context, from, to reading.Second) ([]segmentFile, error) {
+	days, err := h.listBins(ctx, from, to)
+	return h.segmentFilesIn(days), err
+}
+
+// segmentFilesIn returns them in order of day.
+func (h *History) segmentFilesIn(days map[reading.Second][]store.Entry) (files []segmentFile) {
+	for _, midnight := range slices.Sorted(maps.Keys(days)) {
+		files = append(files, h.parseSegmentFiles(midnight, days[midnight])...)
 	}
-	second, err := h.listDays(ctx, h.Cluster, from, to)
-	for _, midnight := range slices.Sorted(maps.Keys(second)) {
-		entries := second[midnight]
-		if err == nil && !slices.EqualFunc(first[midnight], entries, func(a, b store.Entry) bool { return a.Name == b.Name }) {
-			entries, err = h.listWhole(ctx, h.folderOf(midnight))
-		}
-		files = append(files, h.parseSegmentFiles(midnight, entries)...)
-	}
-	return files, err
+	return files
 }
 
 // StoredSegments says which bins of arrival the store has of some network queries.
@@ -140,7 +137,7 @@ func (s *StoredSegments) HasSome(generation uint64, arrival reading.Second, terr
 	return s.extents[storedBin{generation, arrival}][territory].some
 }
 
-// purgeSegments removes a day's files of some generations, which are in order.
+// purgeSegments removes a day's files and sums of some generations, which are in order.
 func (h *History) purgeSegments(ctx context.Context, midnight reading.Second, generations []uint64) error {
 	entries, err := h.listWhole(ctx, h.folderOf(midnight))
 	for _, f := range h.parseSegmentFiles(midnight, entries) {
@@ -148,7 +145,7 @@ func (h *History) purgeSegments(ctx context.Context, midnight reading.Second, ge
 			err = errors.Join(err, h.Store.Remove(ctx, f.path))
 		}
 	}
-	return err
+	return errors.Join(err, h.removeSegmentSums(ctx, midnight, generations))
 }
 
 // secondsOfSegments is secondsOf for a day's files of segments.

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -50,8 +52,20 @@ func cutSegmentSumPrefix(name string) (generation uint64, versions []string, res
 	return generation, strings.Split(parts[1], "+"), parts[2]
 }
 
-// segmentCatalogs lists the files of segments that arrived in the days that overlap a span, and the sums of those days, by query.
-func (h *History) segmentCatalogs(ctx context.Context, from, to reading.Second, withSums bool) (map[uint64]*catalog, error) {
+// removeSegmentSums removes those that begin on a day, of some generations or with nil of all.
+// Sum would too, but that does not list them once no bins of segments are left.
+func (h *History) removeSegmentSums(ctx context.Context, midnight reading.Second, generations []uint64) error {
+	sums, err := h.listSums(ctx, segmentSumsFolder, midnight, midnight+day)
+	for _, f := range sums[midnight] {
+		if generations == nil || slices.Contains(generations, f.network) {
+			err = errors.Join(err, h.Store.Remove(ctx, f.path))
+		}
+	}
+	return err
+}
+
+// segmentCatalogs returns one for each query on a network, given the listing of the days that overlap a span.
+func (h *History) segmentCatalogs(ctx context.Context, days map[reading.Second][]store.Entry, from, to reading.Second) (map[uint64]*catalog, error) {
 	catalogs := map[uint64]*catalog{}
 	of := func(generation uint64) *catalog {
 		if catalogs[generation] == nil {
@@ -59,8 +73,7 @@ func (h *History) segmentCatalogs(ctx context.Context, from, to reading.Second, 
 		}
 		return catalogs[generation]
 	}
-	files, err := h.segmentFiles(ctx, from, to)
-	for _, f := range files { // They are in order of day, so a day without bins gets no additions.
+	for _, f := range h.segmentFilesIn(days) { // They are in order of day, so a day without bins gets no additions.
 		byDay := of(f.generation).segments
 		for midnight := f.oldest / day * day; midnight < f.to; midnight += day {
 			if midnight+day > f.from || byDay[midnight] != nil {
@@ -68,13 +81,15 @@ func (h *History) segmentCatalogs(ctx context.Context, from, to reading.Second, 
 			}
 		}
 	}
-	if err != nil || !withSums {
-		return catalogs, err
+	if len(catalogs) == 0 || to-from < hour {
+		return catalogs, nil
 	}
 	sums, err := h.listSums(ctx, segmentSumsFolder, from, to)
 	for midnight, files := range sums {
 		for _, f := range files {
-			of(f.network).sums[midnight] = append(of(f.network).sums[midnight], f)
+			if f.network != 0 {
+				of(f.network).sums[midnight] = append(of(f.network).sums[midnight], f)
+			}
 		}
 	}
 	return catalogs, err

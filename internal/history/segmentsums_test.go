@@ -163,6 +163,10 @@ func TestTheSumsOfSegmentsGiveJustWhatTheirBinsGive(t *testing.T) {
 	f.check(f.Sum(ctx, later))
 	f.sameAsBins(allFebruary, "ds")
 
+	f.check(f.RemoveDay(ctx, reading.Second(february.Unix())))
+	if sums, _ := f.listSums(ctx, segmentSumsFolder, 0, everything.to); len(sums) != 30 {
+		t.Errorf("%d days have sums after one of 31 was removed", len(sums))
+	}
 	deleted := new(Deleted)
 	deleted.ID, deleted.FirstGeneration = f.query.ID, f.query.Key
 	f.check(f.Remove(ctx, deleted))

@@ -24,39 +24,28 @@ import (
 // So whatever adds, replaces or removes bins need not know of them.
 func (h *History) Sum(ctx context.Context, settled time.Time) error {
 	catalogs, err := h.catalogs(ctx, h.TendFrom)
-	for _, c := range catalogs {
-		err = errors.Join(err, h.sum(ctx, c, settled))
+	for _, network := range slices.Sorted(maps.Keys(catalogs)) {
+		err = errors.Join(err, h.sum(ctx, catalogs[network], settled))
 	}
 	return err
 }
 
-// catalogs returns those of all queries, from some day on, or none.
-func (h *History) catalogs(ctx context.Context, from reading.Second) ([]*catalog, error) {
-	c, err := h.catalog(ctx, from, everything.to)
+// catalogs returns all of them by their networks' queries, from some day on, or none.
+func (h *History) catalogs(ctx context.Context, from reading.Second) (catalogs map[uint64]*catalog, _ error) {
+	days, err := h.listBins(ctx, from, everything.to)
+	if err == nil {
+		catalogs, err = h.segmentCatalogs(ctx, days, from, everything.to)
+	}
+	if err == nil {
+		catalogs[0], err = h.catalogOf(ctx, days, from, everything.to)
+	}
 	if err != nil {
 		return nil, err
-	}
-	networks, err := h.segmentCatalogs(ctx, from, everything.to, true)
-	if err != nil {
-		return nil, err
-	}
-	catalogs := []*catalog{c}
-	for _, network := range slices.Sorted(maps.Keys(networks)) {
-		catalogs = append(catalogs, networks[network])
 	}
 	return catalogs, nil
 }
 
-// listAgain returns a newer catalog of the same queries, from some day on.
-func (h *History) listAgain(ctx context.Context, c *catalog, from reading.Second) (*catalog, error) {
-	if c.network == 0 {
-		return h.catalog(ctx, from, everything.to)
-	}
-	networks, err := h.segmentCatalogs(ctx, from, everything.to, true)
-	return cmp.Or(networks[c.network], new(catalog)), err
-}
-
-func (h *History) sum(ctx context.Context, c *catalog, settled time.Time) (err error) {
+func (h *History) sum(ctx context.Context, c *catalog, settled time.Time) error {
 	if err := h.removeStaleSums(ctx, c, settled); err != nil {
 		return err
 	}
@@ -68,9 +57,11 @@ func (h *History) sum(ctx context.Context, c *catalog, settled time.Time) (err e
 	failures, changed := make([]error, len(due)), len(due) > 0
 	parallel.For(max(1, min(8, runtime.GOMAXPROCS(0)/4)), len(due), func(i int) { failures[i] = h.sumDay(ctx, c, due[i]) })
 	if changed {
-		if c, err = h.listAgain(ctx, c, monthOf(h.TendFrom).from); err != nil {
+		catalogs, err := h.catalogs(ctx, monthOf(h.TendFrom).from)
+		if err != nil {
 			return err
 		}
+		c = cmp.Or(catalogs[c.network], new(catalog))
 	}
 	var month span
 	for _, midnight := range c.midnights() {
