@@ -47,7 +47,7 @@ type opening struct {
 
 func (m *Merger) newOpening(e *engine, builders build.Config) *opening {
 	store := arrivals.New(arrivals.Config{
-		Territory: e.territory, Tiling: builders.Tiling, Workers: e.workers, Newest: e.pending.Newest,
+		Territory: e.territory, Tiling: builders.Tiling, Workers: e.workers, Env: m.env, Newest: e.pending.Newest,
 		Open: func(now node.Now, s reading.Second) arrivals.Span { return e.pending.OpenDelayed(now, s) },
 	})
 	rate := cmp.Or(m.config.OpenRate, openRate)
@@ -160,6 +160,9 @@ func (e *engine) catchUpOpen(now node.Now, ticked bool) (worked bool) {
 	if o.store.Collect(ticked) || o.changed || ticked {
 		o.moving, o.changed = o.queries.All(), false
 		o.binner.Start(o.moving, func() { o.changed = true })
+	}
+	if ticked && now.Mono >= e.openedAt+prepareAfter {
+		o.store.Join()
 	}
 	newest, visited := e.pending.Newest(), slices.DeleteFunc(slices.Clone(o.moving), (*query.State).Done)
 	o.moving = o.stepper.CatchUp(visited, newest, now.Mono >= e.openedAt+prepareAfter)

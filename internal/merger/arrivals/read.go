@@ -41,8 +41,18 @@ func (s *Store) AppendSlices(list []pane.Slice, r Region, in pane.Patch) []pane.
 		if !a.mayHave(r, arrival) {
 			continue
 		}
-		for _, y := range a.patches[in].version(r.Source) {
-			list = y.AppendSlice(list, arrival-r.To+1, arrival-r.From)
+		final, young := a.version(r.Source, in)
+		if b := a.block; b != nil && final {
+			last := arrival // The block's later seconds are in it too, since the oldest are dropped first.
+			if r.Source == Final {
+				last = min(b.last(), r.ArrivedTo-1)
+			}
+			list = b.young[in].AppendSlices(list, b.last()-r.To+1, b.last()-r.From, int(arrival-b.first), int(last-b.first)+1)
+			arrival = last
+			continue
+		}
+		for _, y := range young {
+			list = y.AppendSlices(list, arrival-r.To+1, arrival-r.From, 0, 1)
 		}
 	}
 	return list
@@ -64,14 +74,15 @@ func (s *Store) narrowed(r Region) Region {
 	return r.Clipped()
 }
 
-func (p *patch) version(source Source) []*pane.Young {
-	switch {
+// version returns a source's readings in a patch, and whether those are the final ones, which a block has in its place.
+func (a *second) version(source Source, in pane.Patch) (final bool, _ []*pane.Young) {
+	switch p := &a.patches[in]; {
 	case source == Final, source == Corrections && p.guess.isWrong():
-		return p.young
+		return true, p.young
 	case source == Guess && p.guess != nil, source == WrongGuesses && p.guess.isWrong():
-		return p.guess.young
+		return false, p.guess.young
 	}
-	return nil
+	return false, nil
 }
 
 // slicesOf returns a function that appends the readings of some disjoint regions in a patch.

@@ -1,6 +1,6 @@
 // Package arrivals keeps a territory's delayed readings of the last two minutes, for the queries that count them while they are open.
 //
-// The readings are kept once for all those queries, by second of arrival, patch and age. So the readings that arrived in one second are
+// The readings are kept once for all those queries, by second of arrival, patch and age, and later in blocks of seconds. So the readings that arrived in one second are
 // quick to find, and so are those that were taken in one. A second's readings in some cells never change once Has is true of them.
 //
 // The store gets its frames as queries do, through a span of package pending for each second. It may also guess a second from
@@ -27,6 +27,7 @@ type Config struct {
 	Newest    func() reading.Second // that is sealed
 	Open      func(node.Now, reading.Second) Span
 	Workers   int
+	Env       node.Env
 }
 
 // A Span collects the frames of one second.
@@ -43,6 +44,7 @@ type Store struct {
 	first   reading.Second
 	seconds []*second
 	bytes   int
+	joining bool // a block is being made
 
 	wanted   []bool           // by patch; the readings of the others are dropped
 	heldFrom []reading.Second // by patch: none of its readings has been dropped from this second of arrival on
@@ -54,6 +56,7 @@ type second struct {
 	opened              bool
 	lacking             *coverage.Coverage // what the patches lack, once it is opened; nil if nothing
 	patches             []patch            // nil while there are no readings
+	block               *block             // if set, it has the young readings in place of the patches
 	guessed, misguessed bool
 	hasOld              bool           // the old readings have not been dropped
 	youngest, oldest    reading.Second // no young reading has an age outside this range, which is empty at first
@@ -173,6 +176,9 @@ func (s *Store) Shrink(bytes int) {
 func (s *Store) survey(a *second) {
 	s.bytes -= a.bytes
 	a.bytes = len(a.patches) * int(unsafe.Sizeof(patch{}))
+	if a.block != nil && a == s.at(a.block.last()) { // The block is freed with that second.
+		a.bytes += a.block.bytes
+	}
 	for i := range a.patches {
 		p := &a.patches[i]
 		for _, y := range p.young {

@@ -3,7 +3,6 @@ package build
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/internal/merger/arrivals"
@@ -22,19 +21,23 @@ type Stepper struct {
 	// A query to which fewer readings than this arrive in a second is better served by filing.
 	Sparse int
 
-	piles [lanes]query.Piles
+	piles []*pane.Pile // their memory is used again
 }
 
-// lanes is how many classes are stepped side by side. One alone leaves most workers idle between its phases.
-const lanes = 4
+// mostPiles are loaded at a time. With fewer, workers would more often wait for each other.
+const mostPiles = 16
 
 // A class is the queries that take the same step.
 type class struct {
 	query.Step
 	queries []*query.State
+	piles   query.Piles
 }
 
-// sharedClass is how many queries make it worthwhile to share piles.
+// A part is one of query.Step.Parts.
+type part = [2]arrivals.Region
+
+// sharedClass is how many queries make it worthwhile to share a pile.
 const sharedClass = 8
 
 // classes returns the steps that some queries can take now and that wanted is true of, those of the newest seconds first.
@@ -92,54 +95,88 @@ func (s *Stepper) CatchUp(queries []*query.State, newest reading.Second, prepare
 
 // take charges the queries for the steps of a new second, as for its build.
 func (s *Stepper) take(classes []*class, newest reading.Second) {
-	var shared, lone []*class // the latter of one query each
+	readers := map[part][]*query.State{}
 	for _, c := range classes {
-		if len(c.queries) >= sharedClass {
-			shared = append(shared, c)
-			continue
-		}
-		for i := range c.queries {
-			lone = append(lone, &class{c.Step, c.queries[i : i+1]})
+		for _, p := range c.Parts() {
+			if p != (part{}) {
+				readers[p] = append(readers[p], c.queries...)
+			}
 		}
 	}
-	slices.SortStableFunc(lone, func(a, b *class) int { return len(b.queries[0].Patches()) - len(a.queries[0].Patches()) })
-	var taken atomic.Int64
-	parallel.For(s.Workers, min(len(shared), lanes)+1, func(lane int) {
-		if lane == min(len(shared), lanes) {
-			parallel.For(s.Workers, len(lone), func(i int) { s.takeEach(&lone[i].Step, lone[i].queries, nil, lone[i].Arrival >= newest) })
-			return
+	for len(classes) > 0 {
+		var parts []part
+		var lone, sharing []*class
+		for ; len(classes) > 0 && len(parts)+len(query.Piles{}) <= mostPiles; classes = classes[1:] {
+			c := classes[0]
+			for i, p := range c.Parts() {
+				if len(readers[p]) < sharedClass {
+					continue
+				}
+				if !slices.Contains(parts, p) {
+					parts = append(parts, p)
+				}
+				if len(s.piles) < len(parts) {
+					s.piles = append(s.piles, new(pane.Pile))
+				}
+				c.piles[i] = s.piles[slices.Index(parts, p)]
+			}
+			if c.piles == (query.Piles{}) {
+				lone = c.appendChunks(lone)
+			} else {
+				sharing = c.appendChunks(sharing)
+			}
 		}
-		for i := taken.Add(1) - 1; i < int64(len(shared)); i = taken.Add(1) - 1 {
-			s.takeShared(shared[i], &s.piles[lane], shared[i].Arrival >= newest)
+		s.takeAll(lone, newest, func() {
+			parallel.For(s.Workers, len(parts), func(i int) { s.load(s.piles[i], parts[i], readers[parts[i]]) })
+		})
+		s.takeAll(sharing, newest, func() {})
+	}
+}
+
+// appendChunks divides the class among goroutines.
+func (c *class) appendChunks(chunks []*class) []*class {
+	neighbours := 16
+	if len(c.queries) < sharedClass { // Each takes long.
+		neighbours = 1
+	}
+	for queries := range slices.Chunk(c.queries, neighbours) {
+		chunks = append(chunks, &class{c.Step, queries, c.piles})
+	}
+	return chunks
+}
+
+// takeAll takes the steps of some chunks, and does some other work beside them. The large areas that read the store themselves go first.
+func (s *Stepper) takeAll(chunks []*class, newest reading.Second, beside func()) {
+	size := func(c *class) int {
+		if len(c.queries) > 1 {
+			return 0
+		}
+		return len(c.queries[0].Patches())
+	}
+	slices.SortStableFunc(chunks, func(a, b *class) int { return size(b) - size(a) })
+	parallel.For(s.Workers, 1+len(chunks), func(i int) {
+		if i == 0 {
+			beside()
+		} else {
+			s.takeEach(chunks[i-1], chunks[i-1].Arrival >= newest)
 		}
 	})
 }
 
-func (s *Stepper) takeShared(c *class, piles *query.Piles, live bool) {
-	patches, attributes := PatchesOf(s.Tiling, c.queries)
-	load := func(p *pane.Pile, regions ...arrivals.Region) {
-		if slices.ContainsFunc(regions, func(r arrivals.Region) bool { return r != arrivals.Region{} }) {
-			s.Store.Load(p, patches, attributes, s.Workers, regions...)
-			p.Tally(s.Workers)
-		}
-	}
-	load(&piles.Entering, c.Entering)
-	load(&piles.Newest, c.Newest[:]...)
-	load(&piles.Leaving, c.Leaving)
-	const neighbours = 16
-	parallel.For(s.Workers, (len(c.queries)+neighbours-1)/neighbours, func(chunk int) {
-		s.takeEach(&c.Step, c.queries[chunk*neighbours:min((chunk+1)*neighbours, len(c.queries))], piles, live)
-	})
+func (s *Stepper) load(pile *pane.Pile, p part, readers []*query.State) {
+	patches, attributes := PatchesOf(s.Tiling, readers)
+	s.Store.Load(pile, patches, attributes, s.Workers, p[:]...)
+	pile.Tally(s.Workers)
 }
 
-func (s *Stepper) takeEach(step *query.Step, queries []*query.State, piles *query.Piles, live bool) {
+func (s *Stepper) takeEach(c *class, live bool) {
 	counter, clock := pane.GetCounter(), s.Clocks.Stopwatch()
 	defer counter.Release()
 	began := clock.Now()
-	for _, q := range queries {
+	for _, q := range c.queries {
 		box := timebox.New(clock, began, maxShared, live)
-		entered := q.TakeStep(step, piles, counter, &box)
-		if live && step.Kind != query.Prepares && entered < uint64(s.Sparse) {
+		entered := q.TakeStep(&c.Step, c.piles, counter, &box)
+		if live && c.Kind != query.Prepares && entered < uint64(s.Sparse) {
 			q.CheckSparse(s.Sparse)
 		}
 		ended := clock.Now()

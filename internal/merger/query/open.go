@@ -218,11 +218,16 @@ func (q *State) recount(oldest reading.Second) {
 	o.extent.forget()
 }
 
-// Piles are the readings of a step, for all the queries that take it.
-type Piles struct{ Entering, Newest, Leaving pane.Pile }
+// Parts returns the readings that enter, those of the newest second, and those that leave. Each may be empty.
+func (s *Step) Parts() [3][2]arrivals.Region {
+	return [...][2]arrivals.Region{{s.Entering}, s.Newest, {s.Leaving}}
+}
 
-// TakeStep takes the step that NextStep has just returned. Without piles it reads the store itself. If the box expires, the query is lost.
-func (q *State) TakeStep(step *Step, piles *Piles, c *pane.Counter, box *timebox.Box) (entered uint64) {
+// Piles are the readings of a step's parts, for all the queries that count them. Where one is nil, a query reads the store itself.
+type Piles [3]*pane.Pile
+
+// TakeStep takes the step that NextStep has just returned. If the box expires, the query is lost.
+func (q *State) TakeStep(step *Step, piles Piles, c *pane.Counter, box *timebox.Box) (entered uint64) {
 	o := q.open
 	count := func(pile *pane.Pile, regions ...arrivals.Region) sketch.Totals {
 		if pile == nil {
@@ -230,10 +235,7 @@ func (q *State) TakeStep(step *Step, piles *Piles, c *pane.Counter, box *timebox
 		}
 		return c.Count(pile, q.Compiled, box)
 	}
-	var entering, newest, leaving *pane.Pile
-	if piles != nil {
-		entering, newest, leaving = &piles.Entering, &piles.Newest, &piles.Leaving
-	}
+	entering, newest, leaving := piles[0], piles[1], piles[2]
 	if step.Entering != (arrivals.Region{}) {
 		entered = count(entering, step.Entering).Count
 		q.sum.AddCounts(&c.Counts)

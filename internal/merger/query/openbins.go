@@ -3,6 +3,7 @@ package query
 import (
 	"slices"
 
+	"github.com/gridline/gridline/internal/merger/arrivals"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
@@ -10,7 +11,7 @@ import (
 // The delayed readings of an open range are added to the bins in the background, a few seconds of arrival at a time.
 
 // binnedAtOnce is that number of seconds. With more, each query is visited less often, but the piles outgrow the CPU cache.
-const binnedAtOnce = 10
+const binnedAtOnce = arrivals.BlockSeconds
 
 // firstUnfinished returns the start of the oldest bin that is yet to be handed over, or LastSecond.
 func (b *binning) firstUnfinished() reading.Second {

@@ -137,7 +137,7 @@ func TestAWindowSubtractsExactCountsInOtherPortionsThanItAddedThem(t *testing.T)
 	}
 	pile := func(youngest, oldest reading.Second) *Pile {
 		p := new(Pile)
-		p.Load(tiling, patches, func(list []Slice, in Patch) []Slice { return young[in].AppendSlice(list, youngest, oldest) }, true, 3)
+		p.Load(tiling, patches, func(list []Slice, in Patch) []Slice { return young[in].AppendSlices(list, youngest, oldest, 0, 1) }, true, 3)
 		return p
 	}
 	all, most, few := pile(1, 500), pile(1, 60), pile(61, 61)
@@ -153,7 +153,7 @@ func TestAWindowSubtractsExactCountsInOtherPortionsThanItAddedThem(t *testing.T)
 			w.SubtractCounts(&c.Counts)
 		}
 		wantSame(t, q, &w, q.Pane(nil, rest))
-		c.CountAlone(tiling, q, tiling.OutlineOf(q), func(list []Slice, in Patch) []Slice { return young[in].AppendSlice(list, 62, SettleAge) }, nil)
+		c.CountAlone(tiling, q, tiling.OutlineOf(q), func(list []Slice, in Patch) []Slice { return young[in].AppendSlices(list, 62, SettleAge, 0, 1) }, nil)
 		settled.Add(c.Pane(c.Builder, 0))
 		wantSame(t, q, &settled, q.Pane(nil, rest))
 		w.SubtractCounts(&c.Counts)

@@ -22,7 +22,7 @@ type Pile struct {
 }
 
 // leastTallied readings take as long to count one by one as a tally takes to make and to add a few times.
-const leastTallied = 600
+const leastTallied = 2000
 
 // Len is the number of readings.
 func (p *Pile) Len() int { return len(p.Speeds) }
@@ -80,6 +80,10 @@ func countTiles(counts *[patchTiles]uint32, list []Slice) (fastest reading.Speed
 func (p *Pile) place(next *[patchTiles]uint32, list []Slice) {
 	const ahead = 3
 	speeds, x, y, attributes := p.Speeds, p.X[:len(p.Speeds)], p.Y[:len(p.Speeds)], p.Attributes
+	first, end := next[0], next[patchTiles-1]
+	prefetch.All(speeds[first:end])
+	prefetch.All(x[first:end])
+	prefetch.All(y[first:end])
 	for n, s := range list {
 		soon := list[min(n+ahead, len(list)-1)]
 		prefetch.Start(soon.young.readings[soon.first:soon.end])

@@ -76,13 +76,15 @@ func (o *Outline) Size() int {
 	return len(o.Patches) * int(unsafe.Sizeof(patchUse{})+unsafe.Sizeof(Patch(0)))
 }
 
-// Young is the young delayed readings that arrived in one patch in one second, in order of age. It is immutable.
+// Young is the young delayed readings that arrived in one patch in one second, or in a few consecutive ones. It is immutable.
+// They are in order of age, which counts from the last of those seconds, and then of arrival.
 type Young struct {
 	readings []youngReading
 	tiles    []uint8       // of each, within the patch
 	tags     []reading.Tag // of each, unless none has one
 	fastest  reading.Speed
-	ends     [SettleAge + 1]uint32 // by age: how many are no older
+	arrivals int
+	ends     []uint32 // by age, and then by second of arrival: where those readings end
 }
 
 type youngReading struct {
@@ -99,7 +101,7 @@ func (t *Tiling) SplitByAge(shares []*frame.Share) (_ *Young, old []frame.Share)
 			next[min(reading.Second(age), SettleAge+1)]++
 		}
 	}
-	y, total, older := new(Young), uint32(0), next[SettleAge+1]
+	y, total, older := &Young{arrivals: 1, ends: make([]uint32, SettleAge+1)}, uint32(0), next[SettleAge+1]
 	for age, n := range next[:SettleAge+1] {
 		next[age], total = total, total+n
 		y.ends[age] = total
@@ -140,14 +142,46 @@ func (y *Young) Size() int {
 	if y == nil {
 		return 0
 	}
-	return int(unsafe.Sizeof(*y)) + len(y.readings)*int(1+unsafe.Sizeof(youngReading{})) + len(y.tags)*int(unsafe.Sizeof(reading.NoTag))
+	return int(unsafe.Sizeof(*y)) + 4*len(y.ends) + len(y.readings)*int(1+unsafe.Sizeof(youngReading{})) + len(y.tags)*int(unsafe.Sizeof(reading.NoTag))
 }
 
-// Ages returns those of the youngest and the oldest reading.
+// Ages returns those of the youngest and the oldest reading of one second of arrival.
 func (y *Young) Ages() (youngest, oldest reading.Second) {
-	first, _ := slices.BinarySearch(y.ends[:], 1)
-	last, _ := slices.BinarySearch(y.ends[:], y.ends[SettleAge])
+	first, _ := slices.BinarySearch(y.ends, 1)
+	last, _ := slices.BinarySearch(y.ends, y.ends[SettleAge])
 	return reading.Second(first), reading.Second(last)
+}
+
+// JoinYoung returns the readings of some consecutive seconds of arrival together, or nil if there are none. It is given those of each.
+// One second's own readings are then a single slice, where they were a short one in each, and each of those cost several cache misses.
+func JoinYoung(seconds [][]*Young) *Young {
+	all, total := slices.Concat(seconds...), 0
+	if len(all) == 0 {
+		return nil
+	}
+	n := len(seconds)
+	y := &Young{arrivals: n, ends: make([]uint32, (int(SettleAge)+n)*n)}
+	for _, part := range all {
+		total, y.fastest = total+len(part.tiles), max(y.fastest, part.fastest)
+	}
+	if slices.ContainsFunc(all, func(part *Young) bool { return len(part.tags) > 0 }) {
+		y.tags = make([]reading.Tag, total)
+	}
+	y.readings, y.tiles = make([]youngReading, 0, total), make([]uint8, 0, total)
+	for i := range y.ends {
+		arrival := i % n
+		if age := i/n - (n - 1 - arrival); age >= 1 && age <= int(SettleAge) {
+			for _, part := range seconds[arrival] {
+				first, end := part.ends[age-1], part.ends[age]
+				if len(part.tags) > 0 {
+					copy(y.tags[len(y.tiles):], part.tags[first:end])
+				}
+				y.readings, y.tiles = append(y.readings, part.readings[first:end]...), append(y.tiles, part.tiles[first:end]...)
+			}
+		}
+		y.ends[i] = uint32(len(y.tiles))
+	}
+	return y
 }
 
 // A Slice is some of the readings of one Young.
@@ -156,13 +190,24 @@ type Slice struct {
 	first, end uint32
 }
 
-// AppendSlice appends the readings whose ages lie in a range, if there are any.
-func (y *Young) AppendSlice(list []Slice, youngest, oldest reading.Second) []Slice {
-	youngest, oldest = max(youngest, 1), min(oldest, SettleAge)
-	if y == nil || youngest > oldest || y.ends[youngest-1] == y.ends[oldest] {
+// AppendSlices appends the readings whose ages lie in a range, and that arrived in the seconds from first up to end. Those count from 0.
+func (y *Young) AppendSlices(list []Slice, youngest, oldest reading.Second, first, end int) []Slice {
+	if y == nil {
 		return list
 	}
-	return append(list, Slice{y, y.ends[youngest-1], y.ends[oldest]})
+	n := y.arrivals
+	age, last := max(int(youngest), 1), min(int(oldest), int(SettleAge)+n-1)
+	for ; age <= last; age++ {
+		s := Slice{young: y, first: y.ends[age*n+first-1]}
+		if end-first == n { // They lie together.
+			age = last
+		}
+		s.end = y.ends[age*n+end-1]
+		if s.first < s.end {
+			list = append(list, s)
+		}
+	}
+	return list
 }
 
 // HasInner reports whether any of some slices of the ith patch lies in a cell that is counted whole.

@@ -14,3 +14,10 @@ func At[T any](p *T) { lines(unsafe.Pointer(p)) }
 
 // Line is At for one cache line.
 func Line[T any](p *T) { line(unsafe.Pointer(p)) }
+
+// All prefetches a whole list, which should fit in the cache.
+func All[T any](list []T) {
+	for i, step := 0, max(1, Bytes/int(unsafe.Sizeof(list[0]))); i < len(list); i += step {
+		At(&list[i])
+	}
+}
