@@ -28,10 +28,10 @@ type Binner struct {
 
 // A binJob is some seconds of arrival, within one bin, for the queries that need them next. It touches only immutable values.
 type binJob struct {
-	from, to reading.Second
-	queries  []*query.State
-	panes    []sketch.Aged // for each query
-	givenUp  []bool
+	query.ToBin
+	queries []*query.State
+	panes   []sketch.Aged // for each query
+	givenUp []bool
 
 	patches    []pane.Patch
 	attributes bool
@@ -46,21 +46,21 @@ type youngOfBin struct {
 }
 
 // mostFiledOld is up to how many old readings it is quicker to file them for each query, than to count a pile for each bin that they are of.
-const mostFiledOld = 500_000
+const mostFiledOld = 200_000
 
 // Start starts a job for the oldest seconds that any of some open queries can add, unless one is running. It calls done when that has ended.
 func (b *Binner) Start(queries []*query.State, done func()) {
 	if b.running {
 		return
 	}
-	j := &binJob{from: query.LastSecond}
+	j := &binJob{ToBin: query.ToBin{From: query.LastSecond}}
 	for _, q := range queries {
-		switch from, to := q.NextToBin(); {
-		case from >= to:
-		case from == j.from && to == j.to:
+		switch next, ok := q.NextToBin(); {
+		case !ok:
+		case next == j.ToBin:
 			j.queries = append(j.queries, q)
-		case from < j.from:
-			j.from, j.to, j.queries = from, to, append(j.queries[:0], q)
+		case next.From < j.From:
+			j.ToBin, j.queries = next, append(j.queries[:0], q)
 		}
 	}
 	if len(j.queries) == 0 {
@@ -71,9 +71,9 @@ func (b *Binner) Start(queries []*query.State, done func()) {
 	b.Env.Background(func() { b.run(j) }, func(node.Now) {
 		for i, q := range j.queries {
 			if j.givenUp[i] {
-				q.GiveUpBinning(j.from)
+				q.GiveUpBinning(j.To - 1)
 			} else {
-				q.AddToBins(j.from, j.to, j.panes[i])
+				q.AddToBins(j.ToBin, j.panes[i])
 			}
 		}
 		b.running = false
@@ -84,10 +84,10 @@ func (b *Binner) Start(queries []*query.State, done func()) {
 func (b *Binner) prepare(j *binJob) {
 	j.panes, j.givenUp = make([]sketch.Aged, len(j.queries)), make([]bool, len(j.queries))
 	j.patches, j.attributes = PatchesOf(b.Tiling, j.queries)
-	j.old = b.Store.Old(j.from, j.to, j.patches)
-	for start := (j.from - pane.SettleAge) / b.BinLength * b.BinLength; start < j.to; start += b.BinLength {
+	j.old = b.Store.Old(j.OldFrom, j.OldTo, j.patches)
+	for start := (j.From - pane.SettleAge) / b.BinLength * b.BinLength; start < j.To; start += b.BinLength {
 		bin, some := youngOfBin{start, make([][]pane.Slice, b.Tiling.Patches())}, false
-		region := arrivals.Region{From: start, To: start + b.BinLength, ArrivedFrom: j.from, ArrivedTo: j.to}.Clipped()
+		region := arrivals.Region{From: start, To: start + b.BinLength, ArrivedFrom: j.From, ArrivedTo: j.To}.Clipped()
 		for _, p := range j.patches {
 			bin.slices[p] = b.Store.AppendSlices(nil, region, p)
 			some = some || len(bin.slices[p]) > 0
@@ -99,7 +99,7 @@ func (b *Binner) prepare(j *binJob) {
 }
 
 func (b *Binner) run(j *binJob) {
-	workers, last := (b.Workers+3)/4, j.to-1
+	workers, last := (b.Workers+3)/4, j.To-1
 	countPile := func(start reading.Second) {
 		if len(j.queries) >= sharedClass {
 			b.pile.Tally(workers)
@@ -121,7 +121,7 @@ func (b *Binner) run(j *binJob) {
 			countPile(start)
 		}
 	case readings > 0:
-		b.pile.LoadShares(b.Tiling, j.old, 0, j.to)
+		b.pile.LoadShares(b.Tiling, j.old, 0, j.To)
 		b.each(j, workers, func(q *query.State, _ *pane.Counter, box *timebox.Box, panes sketch.Aged) sketch.Aged {
 			return append(panes, b.pile.File(q.Compiled, pane.ByBin(last, b.BinLength), box)...)
 		})
@@ -135,13 +135,13 @@ func (j *binJob) binsOfOld(length reading.Second) (starts []reading.Second, read
 		for i := range d.Shares {
 			readings += len(d.Shares[i].Ages)
 			for _, age := range d.Shares[i].Ages {
-				seen[age+uint16(j.to-d.Arrival)] = true
+				seen[age+uint16(j.To-d.Arrival)] = true
 			}
 		}
 	}
 	for age := range seen {
 		if seen[age] {
-			starts = append(starts, (j.to-reading.Second(age))/length*length)
+			starts = append(starts, (j.To-reading.Second(age))/length*length)
 		}
 	}
 	return slices.Compact(starts), readings

@@ -36,7 +36,8 @@ type open struct {
 	sparse  bool           // it would be better to file them
 	checkAt reading.Second // the cut-off from which on that may be looked into again
 
-	binned reading.Second // the seconds of arrival before it have been added to the bins, or need not be
+	// The young readings that arrived before binned have been added to the bins, or need not be. So have the old ones before oldBinned, which is no later.
+	binned, oldBinned reading.Second
 }
 
 // MayOpen reports whether the query may begin to count its young readings while they are open, if it IsSimple.
@@ -55,7 +56,7 @@ func (q *State) IsSimple() bool {
 func (q *State) Open(now node.Now, store *arrivals.Store, first reading.Second) {
 	outline := store.Tiling.OutlineOf(q.Compiled)
 	first = store.Hold(now, outline.Patches, first)
-	q.open = &open{store: store, outline: outline, first: first, end: LastSecond, cutoff: first, binned: first}
+	q.open = &open{store: store, outline: outline, first: first, end: LastSecond, cutoff: first, binned: first, oldBinned: first}
 	q.open.oldest = first - q.openSeconds()
 }
 
@@ -74,7 +75,7 @@ func (q *State) openSeconds() reading.Second {
 }
 
 func (o *open) drained() bool  { return o.oldest >= o.end && !o.guessed }
-func (o *open) finished() bool { return o.drained() && o.binned >= o.end }
+func (o *open) finished() bool { return o.drained() && o.oldBinned >= o.end }
 
 // isHeldFrom reports whether the store still has the open readings of the seconds from one on.
 func (o *open) isHeldFrom(s reading.Second) bool {
@@ -92,8 +93,8 @@ func (q *State) OpenStatus() OpenStatus {
 	o := q.open
 	q.skipUnbinned()
 	s := OpenStatus{Finished: o.finished(), Lost: o.lost, Sparse: o.sparse, Needs: LastSecond, NeedsOld: LastSecond}
-	if o.binned < o.end {
-		s.Needs, s.NeedsOld = o.binned, o.binned
+	if o.oldBinned < o.end {
+		s.Needs, s.NeedsOld = o.oldBinned, o.oldBinned
 	}
 	if !o.drained() {
 		s.Needs = min(s.Needs, max(o.first, o.oldest))

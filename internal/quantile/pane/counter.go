@@ -116,22 +116,6 @@ func (c *Counter) sift(use *patchUse) {
 	rest.readings, rest.tiles = readings[:n], tiles[:n]
 }
 
-func (c *Counter) addTile(p *Pile, tile uint32) {
-	speeds := p.speedsOf(tile)
-	halves, n := p.halves(tile)
-	switch {
-	case len(speeds) < leastTallied || len(p.tallies) == 0:
-		c.AddSpeeds(speeds)
-	case len(speeds) <= sketch.MostTallied && tile >= p.firstTile:
-		c.AddTally(p.tallies[tile-p.firstTile])
-	case n == 0:
-		c.AddSpeeds(speeds)
-	default:
-		c.addTile(p, halves[0])
-		c.addTile(p, halves[1])
-	}
-}
-
 // finish adds a query's readings of a pile to the counts.
 func (c *Counter) finish(p *Pile, q *Query, box *timebox.Box) sketch.Totals {
 	c.clipped.Box, c.unjudged.headless.Box, c.unjudged.classless.Box = box, box, box
@@ -146,7 +130,7 @@ func (c *Counter) finish(p *Pile, q *Query, box *timebox.Box) sketch.Totals {
 			first, end := p.rangeOf(tile)
 			add(first, end, area.Everywhere, nil)
 		} else {
-			c.addTile(p, tile)
+			p.count(&c.Counts, tile)
 		}
 	}
 	p.borderRanges(q, add)

@@ -2,6 +2,7 @@ package pane
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/parallel"
@@ -16,12 +17,27 @@ type Pile struct {
 	batch
 	fastest reading.Speed
 
-	slices  [][]Slice      // for each patch that is loaded
-	tallies []sketch.Tally // by tile, from firstTile on; empty if there are none
-	arenas  [][]uint16     // their memory
+	slices [][]Slice // for each patch that is loaded
+
+	// Tally makes these. A third of all speeds are 0, and to count those one by one would take longer than to count all the others.
+	tallied bool
+	roots   []root // in order
 }
 
-// leastTallied readings take as long to count one by one as a tally takes to make and to add a few times.
+// A root is one of the largest tiles that are tallied.
+type root struct {
+	tile    uint32
+	moving  []reading.Speed // in order of tile
+	tiles   []talliedTile   // from the root on, and one more
+	tallies []uint16
+}
+
+type talliedTile struct {
+	first uint32 // in moving
+	tally uint32 // where that ends in tallies; 0 if it has none
+}
+
+// leastTallied moving readings take as long to count one by one as a tally takes to make and to add a few times.
 const leastTallied = 2000
 
 // Len is the number of readings.
@@ -29,7 +45,7 @@ func (p *Pile) Len() int { return len(p.Speeds) }
 
 // Load takes the slices that appendSlices gives for each of some patches, which are in order. It leaves out the attributes and tags unless they are wanted.
 func (p *Pile) Load(t *Tiling, patches []Patch, appendSlices func([]Slice, Patch) []Slice, attributes bool, workers int) {
-	p.slices, p.tallies, p.fastest = extended(p.slices[:0], len(patches)), p.tallies[:0], 0
+	p.slices, p.tallied, p.fastest = extended(p.slices[:0], len(patches)), false, 0
 	if len(patches) == 0 {
 		p.reset(t, 0, 0)
 		p.makeRoom(false, false)
@@ -108,7 +124,7 @@ func (p *Pile) LoadShares(t *Tiling, delayed []Delayed, from, to reading.Second)
 		last = max(last, d.Arrival)
 	}
 	p.load(t, delayed, max(last+1-to, 1), last-from)
-	p.tallies, p.fastest = p.tallies[:0], 0
+	p.tallied, p.fastest = false, 0
 	for _, speed := range p.Speeds {
 		p.fastest = max(p.fastest, speed)
 	}
@@ -116,20 +132,30 @@ func (p *Pile) LoadShares(t *Tiling, delayed []Delayed, from, to reading.Second)
 
 // Tally prepares the pile to be read by many queries.
 func (p *Pile) Tally(workers int) {
-	p.tallies = extended(p.tallies[:0], len(p.starts))
-	clear(p.tallies)
-	roots := p.appendRoots(nil, 0)
-	p.arenas = extended(p.arenas[:0], len(roots))
-	parallel.For(workers, len(roots), func(i int) {
-		size := p.countTallies(roots[i]) * sketch.TallyLength(p.fastest)
-		p.arenas[i] = extended(p.arenas[i][:0], size)
-		p.tally(roots[i], p.arenas[i])
+	p.tallied, p.roots = true, p.roots[:0]
+	p.findRoots(0)
+	parallel.For(workers, len(p.roots), func(i int) {
+		r := &p.roots[i]
+		r.tiles, r.tallies = extended(r.tiles[:0], int(p.ends[r.tile]-r.tile)+1), r.tallies[:0]
+		r.moving = extended(r.moving[:0], len(p.speedsOf(r.tile))+1)
+		n := uint32(0)
+		for j := range r.tiles {
+			r.tiles[j] = talliedTile{first: n}
+			if tile := r.tile + uint32(j); tile < p.ends[r.tile] {
+				n += copyMoving(r.moving[n:], p.Speeds[p.startOf(tile):p.startOf(tile+1)])
+			}
+		}
+		p.tally(r, r.tile)
 	})
 }
 
-func (p *Pile) isLong(tile uint32) bool {
-	first, end := p.rangeOf(tile)
-	return end-first >= leastTallied
+// copyMoving needs room for one more, and returns how many it has copied.
+func copyMoving(to, from []reading.Speed) (n uint32) {
+	for _, speed := range from {
+		to[n] = speed
+		n += -uint32(speed) >> 31
+	}
+	return n
 }
 
 // halves returns those of a tile, or none if it is one cell.
@@ -140,55 +166,74 @@ func (t *Tiling) halves(tile uint32) (halves [2]uint32, n int) {
 	return [2]uint32{tile + 1, t.ends[tile+1]}, 2
 }
 
-// appendRoots appends the largest tiles that queries use, as far as they are long and can be tallied.
-func (p *Pile) appendRoots(roots []uint32, tile uint32) []uint32 {
+// findRoots appends the largest tiles that queries use, as far as they have readings and can be tallied.
+func (p *Pile) findRoots(tile uint32) {
+	readings := len(p.speedsOf(tile))
+	halves, n := p.halves(tile)
 	switch {
-	case !p.isLong(tile):
-		return roots
-	case p.ends[tile]-tile < 2*maxTileCells && len(p.speedsOf(tile)) <= sketch.MostTallied:
-		return append(roots, tile)
+	case readings == 0:
+	case n == 0 || p.ends[tile]-tile < 2*maxTileCells && readings <= sketch.MostTallied:
+		p.roots = extended(p.roots, 1)
+		p.roots[len(p.roots)-1].tile = tile
+	default:
+		p.findRoots(halves[0])
+		p.findRoots(halves[1])
+	}
+}
+
+// within returns the moving readings of a tile within a root, and their tally if there is one.
+func (p *Pile) within(r *root, tile uint32) ([]reading.Speed, sketch.Tally) {
+	t := r.tiles[tile-r.tile]
+	moving := r.moving[t.first:r.tiles[p.ends[tile]-r.tile].first]
+	if t.tally == 0 {
+		return moving, nil
+	}
+	return moving, r.tallies[int(t.tally)-sketch.TallyLength(p.fastest) : t.tally]
+}
+
+// tally makes those of a tile and of the ones within it, as far as they are long.
+func (p *Pile) tally(r *root, tile uint32) {
+	moving, _ := p.within(r, tile)
+	if len(moving) < leastTallied || len(moving) > sketch.MostTallied {
+		return
 	}
 	halves, n := p.halves(tile)
 	for _, half := range halves[:n] {
-		roots = p.appendRoots(roots, half)
+		p.tally(r, half)
 	}
-	return roots
-}
-
-func (p *Pile) countTallies(tile uint32) int {
-	if !p.isLong(tile) {
-		return 0
-	}
-	count := 1
-	halves, n := p.halves(tile)
-	for _, half := range halves[:n] {
-		count += p.countTallies(half)
-	}
-	return count
-}
-
-// tally makes those of a long tile and of the long ones within it, and returns the first and the memory that is left.
-func (p *Pile) tally(tile uint32, arena []uint16) (_ sketch.Tally, rest []uint16) {
-	length := sketch.TallyLength(p.fastest)
-	own, rest := sketch.Tally(arena[:length]), arena[length:]
-	clear(own)
-	halves, n := p.halves(tile)
+	r.tallies = append(r.tallies, make([]uint16, sketch.TallyLength(p.fastest))...)
+	r.tiles[tile-r.tile].tally = uint32(len(r.tallies))
+	_, own := p.within(r, tile)
 	if n == 0 {
-		own.AddSpeeds(p.speedsOf(tile))
+		own.AddSpeeds(moving)
 	}
 	for _, half := range halves[:n] {
-		if !p.isLong(half) {
-			own.AddSpeeds(p.speedsOf(half))
-			continue
+		if moving, part := p.within(r, half); part == nil {
+			own.AddSpeeds(moving)
+		} else {
+			own.Add(part)
 		}
-		var part sketch.Tally
-		part, rest = p.tally(half, rest)
-		own.Add(part)
 	}
-	if tile >= p.firstTile {
-		p.tallies[tile-p.firstTile] = own
+}
+
+// count adds the readings of a tile to some counts.
+func (p *Pile) count(c *sketch.Counts, tile uint32) {
+	speeds := p.speedsOf(tile)
+	if !p.tallied || len(speeds) == 0 {
+		c.AddSpeeds(speeds)
+		return
 	}
-	return own, rest
+	i := sort.Search(len(p.roots), func(i int) bool { return p.ends[p.roots[i].tile] > tile })
+	for ; i < len(p.roots) && p.roots[i].tile < p.ends[tile]; i++ { // The tile lies within one root, or has several within it.
+		part := max(tile, p.roots[i].tile)
+		moving, tally := p.within(&p.roots[i], part)
+		c.AddStopped(len(p.speedsOf(part)) - len(moving))
+		if tally == nil {
+			c.AddSpeeds(moving)
+		} else {
+			c.AddTally(tally)
+		}
+	}
 }
 
 func (p *Pile) speedsOf(tile uint32) []reading.Speed {

@@ -37,6 +37,12 @@ func TallyLength(fastest reading.Speed) int { return (int(fastest)/blockSize + 1
 
 // AddSpeeds counts speeds that are in any order.
 func (t Tally) AddSpeeds(list []reading.Speed) {
+	for ; len(list) >= 4; list = list[4:] {
+		t[list[0]]++
+		t[list[1]]++
+		t[list[2]]++
+		t[list[3]]++
+	}
 	for _, speed := range list {
 		t[speed]++
 	}
@@ -63,9 +69,15 @@ func (c *Counts) AddSpeeds(list []reading.Speed) {
 		c.few = append(c.few, list...)
 		return
 	}
-	c.spill()
+	counts := c.BySpeed()
+	for ; len(list) >= 4; list = list[4:] { // This takes half the time of a plain loop.
+		counts[list[0]%speeds]++
+		counts[list[1]%speeds]++
+		counts[list[2]%speeds]++
+		counts[list[3]%speeds]++
+	}
 	for _, speed := range list {
-		c.bySpeed[speed%speeds]++
+		counts[speed%speeds]++
 	}
 }
 
