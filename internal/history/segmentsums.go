@@ -52,13 +52,16 @@ func cutSegmentSumPrefix(name string) (generation uint64, versions []string, res
 	return generation, strings.Split(parts[1], "+"), parts[2]
 }
 
-// removeSegmentSums removes those that begin on a day, of some generations or with nil of all.
+// removeSegmentSums removes those of a day and of its month, for some generations or with nil for all.
 // Sum would too, but that does not list them once no bins of segments are left.
-func (h *History) removeSegmentSums(ctx context.Context, midnight reading.Second, generations []uint64) error {
-	sums, err := h.listSums(ctx, segmentSumsFolder, midnight, midnight+day)
-	for _, f := range sums[midnight] {
-		if generations == nil || slices.Contains(generations, f.network) {
-			err = errors.Join(err, h.Store.Remove(ctx, f.path))
+func (h *History) removeSegmentSums(ctx context.Context, midnight reading.Second, generations []uint64) (err error) {
+	for _, first := range slices.Compact([]reading.Second{monthOf(midnight).from, midnight}) {
+		sums, failure := h.listSums(ctx, segmentSumsFolder, first, first+day)
+		err = errors.Join(err, failure)
+		for _, f := range sums[first] {
+			if (first == midnight || f.unit == ofMonth) && (generations == nil || slices.Contains(generations, f.network)) {
+				err = errors.Join(err, h.Store.Remove(ctx, f.path))
+			}
 		}
 	}
 	return err
