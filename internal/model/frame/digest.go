@@ -10,16 +10,23 @@ const trailerSize = sha256.Size
 
 // Digest returns a hash of all that an encoded frame says, and false if the bytes are no frame.
 func Digest(encoded []byte) (digest [sha256.Size]byte, ok bool) {
+	digest, _, ok = Digests(encoded)
+	return digest, ok
+}
+
+// Digests also returns the digest that the frame would have without its trailer.
+func Digests(encoded []byte) (digest, bare [sha256.Size]byte, ok bool) {
 	buffer := newShareBuffer()
 	defer buffer.release()
 	_, trailer, err := openWithTrailer(encoded, buffer)
 	if err != nil {
-		return digest, false
+		return digest, bare, false
 	}
-	if digest = sha256.Sum256(encoded[:len(encoded)-len(trailer)]); len(trailer) > 0 {
-		digest = JoinDigests(digest, [trailerSize]byte(trailer))
+	bare = sha256.Sum256(encoded[:len(encoded)-len(trailer)])
+	if len(trailer) == 0 {
+		return bare, bare, true
 	}
-	return digest, true
+	return JoinDigests(bare, [trailerSize]byte(trailer)), bare, true
 }
 
 // JoinDigests returns the digest that a frame has with a trailer, given the one that it has without.

@@ -192,6 +192,13 @@ func Reopen(b []byte) Frame {
 	return f
 }
 
+// Borrow is Reopen for a frame that is looked at only for a moment. Its lists of shares are valid until release is called.
+func Borrow(b []byte) (f Frame, release func()) {
+	buffer := newShareBuffer()
+	f, _, _ = openWithTrailer(b, buffer)
+	return f, buffer.release
+}
+
 // A head is the start of an encoded frame, which a compressed one has too: the header, and the optional parts.
 type head struct {
 	bytes             []byte

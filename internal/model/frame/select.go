@@ -95,12 +95,12 @@ const (
 	BothSections = PunctualSection | DelayedSection
 )
 
-// SelectCompressed is Select from a compressed frame to a compressed one, with the shares of only some sections. It also returns how many it has kept.
+// SelectCompressed is Select from a compressed frame to a compressed one, with the shares of only some sections. It also returns how many readings it has kept of each.
 // A new query's window needs a few cells of each of a hub's frames, and to decompress them all would take twenty times as long.
-func SelectCompressed(dst, compressed []byte, cells []grid.Span, sections Sections) (_ []byte, kept int) {
+func SelectCompressed(dst, compressed []byte, cells []grid.Span, sections Sections) (_ []byte, punctualReadings, delayedReadings int) {
 	h, rest, err := split(compressed)
 	if err != nil {
-		return dst, 0
+		return dst, 0, 0
 	}
 	start, rows := len(dst), newRowReader(rest, h.shares)
 	end := rows
@@ -110,36 +110,42 @@ func SelectCompressed(dst, compressed []byte, cells []grid.Span, sections Sectio
 	transferRows := end.Bytes(rowSize * h.transfers)
 	dst, ok := h.appendSelected(dst, cells)
 	if !ok || end.Err != nil {
-		return dst[:start], 0
+		return dst[:start], 0, 0
 	}
-	var columns [][]byte
+	var columns [][2]int // runs of those that are kept, by their distance from the end
 	var previous grid.Cell
-	punctual, delayed, r := Spans(cells), Spans(cells), &end.Reader
+	punctual, delayed, r, kept := Spans(cells), Spans(cells), &end.Reader, 0
 	for i := 0; i < h.shares && len(delayed) > 0; i++ {
 		cell, sh, slots := rows.next()
-		wanted, section := &punctual, PunctualSection
+		wanted, section, readings := &punctual, PunctualSection, &punctualReadings
 		if sh&hasAges != 0 {
-			wanted, section = &delayed, DelayedSection
+			wanted, section, readings = &delayed, DelayedSection, &delayedReadings
 		}
 		if section > sections {
 			break
 		}
-		before := r.Rest
-		if skipColumns(r, sh); section&sections != 0 && wanted.advanceTo(cell) {
-			dst = appendCompressedRow(dst, kept == 0, cell-previous, sh, slots)
-			columns, previous, kept = append(columns, before[:len(before)-len(r.Rest)]), cell, kept+1
+		before := len(r.Rest)
+		if skipColumns(r, sh); section&sections == 0 || !wanted.advanceTo(cell) {
+			continue
+		}
+		dst = appendCompressedRow(dst, kept == 0, cell-previous, sh, slots)
+		previous, kept, *readings = cell, kept+1, *readings+sh.readings()
+		if n := len(columns); n > 0 && columns[n-1][1] == before {
+			columns[n-1][1] = len(r.Rest)
+		} else {
+			columns = append(columns, [2]int{before, len(r.Rest)})
 		}
 	}
 	if r.Err != nil {
-		return dst[:start], 0
+		return dst[:start], 0, 0
 	}
 	dst, keptTransfers := selectRows(dst, transferRows, cells)
 	le.PutUint32(dst[start+16:], uint32(kept))
 	le.PutUint32(dst[start+20:], keptTransfers)
 	for _, c := range columns {
-		dst = append(dst, c...)
+		dst = append(dst, compressed[len(compressed)-c[0]:len(compressed)-c[1]]...)
 	}
-	return dst, kept
+	return dst, punctualReadings, delayedReadings
 }
 
 // ReopenCells is Reopen of what Select would return, but the columns alias b.

@@ -67,10 +67,17 @@ func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 			if sections&DelayedSection == 0 {
 				part.Delayed = nil
 			}
-			selected, kept := SelectCompressed(nil, compressed, []grid.Span{a, {First: next, Last: next}}, sections)
-			if got, err := Decompress(nil, selected); err != nil || !bytes.Equal(got, part.Encode()) || kept != len(part.Shares)+len(part.Delayed) {
+			selected, punctual, delayed := SelectCompressed(nil, compressed, []grid.Span{a, {First: next, Last: next}}, sections)
+			if got, err := Decompress(nil, selected); err != nil || !bytes.Equal(got, part.Encode()) || punctual != readingsOf(part.Shares) || delayed != readingsOf(part.Delayed) {
 				t.Fatalf("sections %d of the compressed frame are % x (%v), want %+v", sections, got, err, part)
 			}
 		}
 	})
+}
+
+func readingsOf(shares []Share) (n int) {
+	for _, s := range shares {
+		n += len(s.Speeds)
+	}
+	return n
 }

@@ -1,8 +1,8 @@
 package frame
 
 import (
+	"bytes"
 	"math/bits"
-	"slices"
 	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/grid"
@@ -108,9 +108,11 @@ func (s *Share) aliasColumns(b []byte, sh shape) {
 
 // Equal reports whether two shares have the same slots and readings, in the same order.
 func (s Share) Equal(other Share) bool {
-	return s.Cell == other.Cell && s.Slots == other.Slots && s.shape() == other.shape() &&
-		s.alike(0, &other, 0) == len(s.Speeds) && slices.Equal(s.Ages, other.Ages)
+	return s.Cell == other.Cell && s.Slots == other.Slots && s.shape() == other.shape() && equal(s.Speeds, other.Speeds) && equal(s.X, other.X) && equal(s.Y, other.Y) &&
+		equal(s.Attributes, other.Attributes) && equal(s.Tags, other.Tags) && equal(s.Ages, other.Ages)
 }
+
+func equal[T ~uint16 | ~uint64](a, b []T) bool { return bytes.Equal(bytesOf(a), bytesOf(b)) }
 
 // Same is Equal, but quick for a copy of the share that points to the same columns.
 func (s *Share) Same(other *Share) bool {
@@ -140,6 +142,9 @@ func (s *Share) alike(i int, other *Share, j int) int {
 	n := commonPrefix(s.X[i:], other.X[j:])
 	n = commonPrefix(s.Y[i:i+n], other.Y[j:])
 	n = commonPrefix(s.Speeds[i:i+n], other.Speeds[j:])
+	if len(s.Attributes) > 0 && len(other.Attributes) > 0 && len(s.Tags)+len(other.Tags) == 0 {
+		return commonPrefix(s.Attributes[i:i+n], other.Attributes[j:])
+	}
 	for k := 0; k < n && len(s.Attributes)+len(other.Attributes)+len(s.Tags)+len(other.Tags) > 0; k++ {
 		if s.AttributesAt(i+k) != other.AttributesAt(j+k) || s.TagAt(i+k) != other.TagAt(j+k) {
 			return k

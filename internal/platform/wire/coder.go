@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 )
 
@@ -111,6 +112,30 @@ func list[T any](c *coder, p *[]T, item func(*coder, *T)) {
 		}
 		item(c, &(*p)[i])
 	}
+}
+
+// smallNumbers is a list of numbers, without a call for each. An ack of delayed readings has one for every reading.
+func smallNumbers[T ~uint16](c *coder, p *[]T) {
+	n := c.length(len(*p))
+	if c.out != nil {
+		c.out.Grow(binary.MaxVarintLen16 * n)
+		b := c.out.AvailableBuffer()
+		for _, v := range *p {
+			b = binary.AppendUvarint(b, uint64(v))
+		}
+		c.out.Write(b)
+		return
+	}
+	values, in := slices.Grow(*p, n)[:n], c.in
+	for i := range values {
+		v, size := binary.Uvarint(in)
+		if size <= 0 || v > math.MaxUint16 {
+			c.fail()
+			return
+		}
+		values[i], in = T(v), in[size:]
+	}
+	*p, c.in = values, in
 }
 
 // seldom leaves a field to the CBOR library, if it is set.

@@ -37,7 +37,7 @@ func (m *Acks) code(c *coder) {
 	list(c, &m.Saved, number)
 	list(c, &m.Others, func(c *coder, a *Ack) {
 		number(c, &a.ID)
-		list(c, &a.Statuses, number)
+		smallNumbers(c, &a.Statuses)
 		c.seldom(&a.Transfers, len(a.Transfers) > 0)
 		c.bool(&a.Late)
 	})

@@ -12,12 +12,15 @@ import (
 // Difference returns a plain frame of the punctual readings that were added between two states of
 // a plain frame. It reports false if anything else has changed but what was observed.
 func Difference(earlier, later []byte) ([]byte, bool) {
-	old, f := frame.Reopen(earlier), frame.Reopen(later)
+	old, releaseOld := frame.Borrow(earlier)
+	defer releaseOld()
+	f, release := frame.Borrow(later)
+	defer release()
 	if len(f.Shares)+len(f.Whole) == 0 || old.Second != f.Second || !slices.Equal(old.Homes(), f.Homes()) || !slices.Equal(old.Later, f.Later) || !slices.EqualFunc(old.Delayed, f.Delayed, frame.Share.Equal) ||
 		!slices.Equal(old.Whole, f.Whole) || !slices.Equal(old.Transfers, f.Transfers) {
 		return nil, false
 	}
-	more := frame.Frame{Group: f.Group, Second: f.Second, Shards: f.Shards, Observation: f.Observation}
+	more := frame.Frame{Group: f.Group, Second: f.Second, Shards: f.Shards, Observation: f.Observation, Shares: make([]frame.Share, 0, len(f.Shares))}
 	rest := old.Shares
 	for _, added := range f.Shares {
 		ok := added.Slots == reading.AllSlots && old.Whole.Has(added.Cell) // if the cell was empty

@@ -91,21 +91,25 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	return compress(plain)
 }
 
-// PackCells is Pack for some cells of a compressed frame, in a form other than the plain one. Their delayed readings are never decompressed.
-// It also returns how many bytes were.
-func (p *Packer) PackCells(compressed []byte, cells []grid.Span, form view.Form, errorBudget float64) (_ []byte, decompressed int) {
-	p.selected, _ = frame.SelectCompressed(p.selected[:0], compressed, cells, frame.PunctualSection)
-	plain, err := frame.Decompress(p.plain[:0], p.selected)
-	var delayed int
-	p.plain = plain
-	p.selected, delayed = frame.SelectCompressed(p.selected[:0], compressed, cells, frame.DelayedSection)
-	if err == nil {
-		if packed := p.pack(plain, p.selected[:min(delayed, 1)*len(p.selected)], form, errorBudget); packed != nil {
-			return packed, len(plain)
+// AppendCells appends what Pack would make of some cells of a compressed frame, in a form other than the plain one. Delayed readings travel exact,
+// so they are never decompressed. If they are the most, neither are the others. It also returns how many bytes were.
+func (p *Packer) AppendCells(dst, compressed []byte, cells []grid.Span, form view.Form, errorBudget float64) (_ []byte, decompressed int) {
+	all, punctual, delayed := frame.SelectCompressed(append(dst, compressedMark), compressed, cells, frame.BothSections)
+	if delayed > punctual || p.gaveUp {
+		return all, 0
+	}
+	selected, delayedOnly := all[len(dst)+1:], []byte(nil)
+	if delayed > 0 {
+		delayedOnly, _, _ = frame.SelectCompressed(nil, selected, cells, frame.DelayedSection)
+		selected, _, _ = frame.SelectCompressed(nil, selected, cells, frame.PunctualSection)
+	}
+	plain, err := frame.Decompress(p.plain[:0], selected)
+	if p.plain = plain; err == nil {
+		if packed := p.pack(plain, delayedOnly, form, errorBudget); packed != nil {
+			return append(dst, packed...), len(plain)
 		}
 	}
-	selected, _ := frame.SelectCompressed([]byte{compressedMark}, compressed, cells, frame.BothSections)
-	return selected, len(plain)
+	return all, len(plain)
 }
 
 // pack returns nil if a frame cannot be packed. Delayed, unless it is empty, is a compressed frame of the delayed readings, which plain then lacks.

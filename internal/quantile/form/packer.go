@@ -27,7 +27,7 @@ type Packer struct {
 	gaveUp   bool // on that fetch
 	work     time.Duration
 
-	selected, plain []byte // for PackCells
+	plain []byte // for AppendCells
 }
 
 // A home is the compiled order for one home's readings.

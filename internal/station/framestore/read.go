@@ -136,12 +136,12 @@ func (j *readJob) take(stored []byte) {
 		if len(cells) == 0 {
 			cells = []grid.Span{{Last: grid.MaxCells - 1}}
 		}
-		packed, decompressed := j.packing.PackCells(stored, cells, j.packing.form, j.packing.errorBudget)
-		j.reply, j.work = append(j.reply, packed...), j.work+j.packing.TakeWork()+time.Duration(decompressed)*workPerKB/1000
+		reply, decompressed := j.packing.AppendCells(j.reply, stored, cells, j.packing.form, j.packing.errorBudget)
+		j.reply, j.work = reply, j.work+j.packing.TakeWork()+time.Duration(decompressed)*workPerKB/1000
 	case len(j.cells) == 0:
 		j.reply, _ = j.kind.Decompress(j.reply, stored)
 	default:
-		j.selected, _ = frame.SelectCompressed(j.selected[:0], stored, j.cells, frame.BothSections)
+		j.selected, _, _ = frame.SelectCompressed(j.selected[:0], stored, j.cells, frame.BothSections)
 		j.reply, _ = frame.Decompress(j.reply, j.selected)
 	}
 	j.work += time.Duration(len(j.reply)-start) * workPerKB / 1000

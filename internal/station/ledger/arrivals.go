@@ -42,10 +42,10 @@ func (s *Second) Arrivals() []byte {
 	return (&Arrivals{Group: s.group.id, Second: s.At, Entries: s.arrived, frameDigest: s.digest}).encode()
 }
 
-// ArrivalsOf returns the encoding of a second's arrivals, given its KeptFrame and the entries that any member has of it. It checks nothing.
-func ArrivalsOf(keptFrame []byte, entries [][]byte) []byte {
-	a := Arrivals{frameDigest: sha256.Sum256(keptFrame[:max(0, len(keptFrame)-sha256.Size)])}
-	a.Group, a.Second, _ = frame.Peek(keptFrame)
+// ArrivalsOf returns the encoding of a second's arrivals, given its frame, that frame's digest without the trailer, and the entries that any member has. It checks nothing.
+func ArrivalsOf(encodedFrame []byte, bare epoch.Hash, entries [][]byte) []byte {
+	a := Arrivals{frameDigest: bare}
+	a.Group, a.Second, _ = frame.Peek(encodedFrame)
 	for _, entry := range entries {
 		original, _ := cutSpelled(entry)
 		a.Entries = append(a.Entries, original)

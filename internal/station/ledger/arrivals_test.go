@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"maps"
 	"os"
 	"slices"
@@ -54,7 +55,7 @@ func TestANewBackupHasTheWritersArrivalsAndTheyGiveBackEitherKindOfReading(t *te
 		coder.Accept(s, []packed.Batch{packed.NewBatch(nil, at, 0).Append(r)}, at, log)
 		coder.AddDelayed(s, []packed.Batch{packed.NewDelayedBatch(nil, at, 0).AppendOf(at-3, r)}, log)
 		standalone, _ := g.NewReader(func(at reading.Second) [][]byte { return logged[at] }).Standalone(at)
-		if alone, err := g.ReplayAlone(at, standalone); err != nil || alone.Digest() != s.Digest() || !bytes.Equal(ArrivalsOf(s.KeptFrame(), standalone), s.Arrivals()) {
+		if alone, err := g.ReplayAlone(at, standalone); err != nil || alone.Digest() != s.Digest() || !bytes.Equal(ArrivalsOf(s.KeptFrame(), sha256.Sum256(s.Frame()), standalone), s.Arrivals()) {
 			t.Fatalf("second %d differs at a new backup: %v", at, err)
 		}
 		a, _ := ReadArrivals(s.Arrivals())

@@ -15,6 +15,7 @@ package ledger
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"hash"
 	"slices"
 
@@ -81,7 +82,7 @@ type Second struct {
 	arrivedHash hash.Hash
 
 	frame  []byte     // until the next change
-	digest epoch.Hash // of that
+	digest epoch.Hash // of that, once it has been asked for
 
 	codedEntries [streams]int // that a Coder has made
 }
@@ -170,8 +171,7 @@ func (s *Second) Frame() []byte {
 	}
 	s.notes.Fill(&f)
 	f.Delayed, f.ShedDelayed = s.delayedShares(), s.shedDelayed()
-	s.frame = f.Encode()
-	s.digest, _ = frame.Digest(s.frame)
+	s.frame, s.digest = f.Encode(), epoch.Hash{}
 	return s.frame
 }
 
@@ -212,7 +212,10 @@ func (s *Second) appendShares(shares []frame.Share) []frame.Share {
 
 // Digest returns that of the KeptFrame.
 func (s *Second) Digest() epoch.Hash {
-	if s.Frame(); s.hasTrailer() {
+	if encoded := s.Frame(); s.digest == (epoch.Hash{}) {
+		s.digest = sha256.Sum256(encoded)
+	}
+	if s.hasTrailer() {
 		return frame.JoinDigests(s.digest, s.trailer())
 	}
 	return s.digest

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -97,7 +98,7 @@ func TestAFrameHasJustTheFirstCopyOfEachReadingWhoeverMakesIt(t *testing.T) {
 				}
 			}
 			spelled, _ := w.reader().Standalone(at)
-			if again, err := w.ReplayAlone(at, spelled); err != nil || !bytes.Equal(again.KeptFrame(), s.KeptFrame()) || !bytes.Equal(ArrivalsOf(s.KeptFrame(), spelled), s.Arrivals()) {
+			if again, err := w.ReplayAlone(at, spelled); err != nil || !bytes.Equal(again.KeptFrame(), s.KeptFrame()) || !bytes.Equal(ArrivalsOf(s.KeptFrame(), sha256.Sum256(s.Frame()), spelled), s.Arrivals()) {
 				t.Fatalf("seed %d: a new backup has another second %d: %v", seed, at-start, err)
 			}
 		}
