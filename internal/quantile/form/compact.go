@@ -6,7 +6,6 @@ import (
 	"sort"
 
 	"github.com/gridline/gridline/internal/model/frame"
-	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/rangecode"
 )
 
@@ -15,11 +14,12 @@ import (
 
 // faceModels are by the depth in the tree.
 type faceModels struct {
-	occupied rangecode.Bit
-	isFace   [maxDepth + 1]rangecode.Bit
-	hasLow   [maxDepth][2]rangecode.Bit // by whether the node is a face
-	hasHigh  [maxDepth][2]rangecode.Bit
-	count    [maxDepth/2 + 1]rangecode.Number
+	occupied     rangecode.Bit
+	needsCohorts [2]rangecode.Bit // by whether the face before does
+	isFace       [maxDepth + 1]rangecode.Bit
+	hasLow       [maxDepth][2]rangecode.Bit // by whether the node is a face
+	hasHigh      [maxDepth][2]rangecode.Bit
+	count        [maxDepth/2 + 1]rangecode.Number
 }
 
 func index(b bool) int {
@@ -31,7 +31,7 @@ func index(b bool) int {
 
 func (e *encoder) compact(b *batch, divisions []division) {
 	withAttributes := slices.ContainsFunc(b.order.queries, func(q *query) bool { return q.filter.ReadsAttributes() || q.course != nil })
-	withCohorts, withTags := b.needCohorts(), slices.ContainsFunc(b.order.queries, func(q *query) bool { return q.filter.NeedsTag() })
+	withTags := slices.ContainsFunc(b.order.queries, func(q *query) bool { return q.filter.NeedsTag() })
 	for i, d := range divisions {
 		s := &b.shares[i]
 		if !e.Bit(&e.faces.occupied, len(s.Speeds) > 0) {
@@ -46,42 +46,13 @@ func (e *encoder) compact(b *batch, divisions []division) {
 				u.remove(label)
 			}
 		}
-		e.attributes(stoppedByFace(s.Attributes, d.labels[:stopped]), withAttributes, withCohorts[i])
+		e.attributes(stoppedByFace(s.Attributes, d.labels[:stopped]), withAttributes, d.faces, stoppedByFace(d.labels, d.labels[:stopped]))
 		if withTags {
 			e.tags(stoppedByFace(s.Tags, d.labels[:stopped]))
 		} else {
 			e.tags(nil)
 		}
 	}
-}
-
-// needCohorts reports for each share whether it may be in a pane of so few readings that it has cohorts.
-func (b *batch) needCohorts() []bool {
-	if b.readings() <= pane.MostCohortedPerSecond {
-		return slices.Repeat([]bool{true}, len(b.shares))
-	}
-	needed := make([]bool, len(b.shares))
-	for _, q := range b.order.queries {
-		if b.surelyCounted(q) <= pane.MostCohortedPerSecond {
-			for i, cell := range b.cells {
-				needed[i] = needed[i] || q.cover.Touches(cell)
-			}
-		}
-	}
-	return needed
-}
-
-// surelyCounted returns how many readings a query takes without looking at them.
-func (b *batch) surelyCounted(q *query) (n int) {
-	if !q.filter.KeepsAll() || q.course != nil {
-		return 0
-	}
-	for i, cell := range b.cells {
-		if q.cover.Holds(cell) {
-			n += len(b.shares[i].Speeds)
-		}
-	}
-	return n
 }
 
 // stoppedByFace returns a column with the stopped readings in the order in which they are unpacked.
@@ -161,6 +132,7 @@ func (d *decoder) compactShare(s *frame.Share, faces []face) {
 	u := newUrn(faces)
 	stopped := d.speeds(s, int(u.total))
 	var label uint32
+	labels := make([]uint32, len(s.Speeds))
 	for i := stopped; i < len(s.Speeds); i++ {
 		if len(faces) > 1 {
 			d.Interval(u.total, func(outcome uint32) (first, count uint32) {
@@ -169,16 +141,17 @@ func (d *decoder) compactShare(s *frame.Share, faces []face) {
 			})
 		}
 		u.remove(label)
+		labels[i] = label
 		s.X[i], s.Y[i] = size.middle(faces[label].node)
 	}
 	next := 0
 	for label, left := range u.counts {
 		x, y := size.middle(faces[label].node)
 		for range left {
-			s.X[next], s.Y[next] = x, y
+			s.X[next], s.Y[next], labels[next] = x, y, uint32(label)
 			next++
 		}
 	}
-	d.attributes(s)
+	d.attributes(s, faces, labels)
 	d.tags(s)
 }

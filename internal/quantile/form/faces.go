@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
 // A node is a box in the k-d tree that halves a cell again and again, across x and y in turn. It stands for the point at its middle.
@@ -71,6 +72,9 @@ type face struct {
 	count   uint32
 	samples [3]node // the leaves of some of its readings
 	number  uint32  // in the order of discovery
+
+	signature    string
+	needsCohorts bool
 }
 
 // A division is the faces of one share.
@@ -95,7 +99,43 @@ func (b *batch) faces(g *grid.Grid) []division {
 			divisions[i] = d.divide(s, cellSizeOf(g, s.Cell))
 		}
 	}
+	if !b.box.Expired() {
+		b.markCohorts(divisions)
+	}
 	return divisions
+}
+
+// markCohorts finds the faces that may be in a pane of so few readings that it has cohorts. No query has fewer than it has in this home.
+func (b *batch) markCohorts(divisions []division) {
+	clips := make([]int, len(divisions)) // by share: those of the queries so far
+	all := b.readings() <= pane.MostCohortedPerSecond
+	for i := 0; all && i < len(divisions); i++ {
+		for f := range divisions[i].faces {
+			divisions[i].faces[f].needsCohorts = true
+		}
+	}
+	var taken []*face
+	for _, q := range b.order.queries {
+		readings := uint32(0)
+		taken = taken[:0]
+		for i, cell := range b.cells {
+			if len(divisions[i].faces) == 0 || !q.cover.Touches(cell) {
+				continue
+			}
+			_, clipped := q.cover.ClipOf(cell)
+			for f := range divisions[i].faces {
+				if f := &divisions[i].faces[f]; !clipped || f.signature[clips[i]/8]>>(clips[i]%8)&1 != 0 {
+					taken, readings = append(taken, f), readings+f.count
+				}
+			}
+			clips[i] += index(clipped)
+		}
+		if readings <= pane.MostCohortedPerSecond || !q.filter.KeepsAll() || q.course != nil {
+			for _, f := range taken {
+				f.needsCohorts = true
+			}
+		}
+	}
 }
 
 // bends returns those of the ith share's cell that are not straight.
@@ -143,8 +183,8 @@ func (d *divider) divide(s *frame.Share, size cellSize) division {
 		number, known := d.bySignature[string(d.signature(i))]
 		if !known {
 			number = uint32(len(faces))
-			d.bySignature[string(d.signature(i))] = number
-			faces = append(faces, face{number: number})
+			faces = append(faces, face{number: number, signature: string(d.signature(i))})
+			d.bySignature[faces[number].signature] = number
 		}
 		f := &faces[number]
 		if f.count < uint32(len(f.samples)) {

@@ -293,7 +293,7 @@ func (e *encoder) exact(b *batch) {
 		for j := range s.Speeds {
 			e.Raw(uint64(s.X[j])<<16|uint64(s.Y[j]), 32)
 		}
-		e.attributes(s.Attributes, true, true)
+		e.attributes(s.Attributes, true, nil, nil)
 		e.tags(s.Tags)
 	}
 }
@@ -313,7 +313,8 @@ func (e *encoder) speeds(ascending []reading.Speed) (stopped int) {
 }
 
 // attributes encodes what is needed of a share's: the stated headings and classes, and the cohorts.
-func (e *encoder) attributes(column []reading.Attributes, stated, cohorts bool) {
+// If the share has faces, each reading has a label, and only those in some faces need their cohorts.
+func (e *encoder) attributes(column []reading.Attributes, stated bool, faces []face, labels []uint32) {
 	stated = stated && slices.ContainsFunc(column, func(a reading.Attributes) bool { return a.With(reading.NoCohort) != 0 })
 	if e.Bit(&e.flag, stated) {
 		for _, a := range column {
@@ -321,8 +322,16 @@ func (e *encoder) attributes(column []reading.Attributes, stated, cohorts bool) 
 			e.Number(&e.heading, uint64(a.Heading()))
 		}
 	}
-	if e.Bit(&e.hasCohorts, cohorts && slices.ContainsFunc(column, func(a reading.Attributes) bool { return a.Cohort() != reading.NoCohort })) {
-		for _, a := range column {
+	needed := faces == nil || slices.ContainsFunc(faces, func(f face) bool { return f.needsCohorts })
+	if !e.Bit(&e.hasCohorts, needed && slices.ContainsFunc(column, func(a reading.Attributes) bool { return a.Cohort() != reading.NoCohort })) {
+		return
+	}
+	previous := true
+	for _, f := range faces {
+		previous = e.Bit(&e.faces.needsCohorts[index(previous)], f.needsCohorts)
+	}
+	for i, a := range column {
+		if faces == nil || faces[labels[i]].needsCohorts {
 			e.Raw(uint64(a.Cohort()), reading.CohortBits)
 		}
 	}

@@ -174,7 +174,7 @@ func (d *decoder) exact(shares []frame.Share) {
 			both := d.Raw(32)
 			s.X[j], s.Y[j] = uint16(both>>16), uint16(both)
 		}
-		d.attributes(s)
+		d.attributes(s, nil, nil)
 		d.tags(s)
 	}
 }
@@ -195,7 +195,7 @@ func (d *decoder) speeds(s *frame.Share, n int) (stopped int) {
 	return stopped
 }
 
-func (d *decoder) attributes(s *frame.Share) {
+func (d *decoder) attributes(s *frame.Share, faces []face, labels []uint32) {
 	if d.Bit(&d.flag) {
 		s.Attributes = make([]reading.Attributes, len(s.Speeds))
 		for i := range s.Attributes {
@@ -209,8 +209,15 @@ func (d *decoder) attributes(s *frame.Share) {
 	if s.Attributes == nil {
 		s.Attributes = make([]reading.Attributes, len(s.Speeds))
 	}
+	previous := true
+	for i := range faces {
+		previous = d.Bit(&d.faces.needsCohorts[index(previous)])
+		faces[i].needsCohorts = previous
+	}
 	for i, a := range s.Attributes {
-		s.Attributes[i] = a.With(reading.Cohort(d.Raw(reading.CohortBits)))
+		if faces == nil || faces[labels[i]].needsCohorts {
+			s.Attributes[i] = a.With(reading.Cohort(d.Raw(reading.CohortBits)))
+		}
 	}
 }
 
