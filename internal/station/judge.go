@@ -29,6 +29,8 @@ type judge struct {
 	writer  *writer        // nil if it only answers questions
 	arrival *ledger.Second // where the writer would log them; nil if that is beyond the mark
 	open    reading.Second // the index has all that the writer's log has from here on
+	// Some of the arrival's shards may have had another home before this second.
+	movedBefore reading.Second
 
 	seconds *[128]ownSecond // by the low bits of the second
 	lacking bool            // the past lacks something that is wanted
@@ -55,6 +57,9 @@ func (g *group) newJudge(now node.Now, w *writer, inRound bool) *judge {
 				j.open = ownership.Forever
 			}
 		}
+	}
+	if j.arrival != nil {
+		j.movedBefore = g.lastMove(j.arrival)
 	}
 	return j
 }

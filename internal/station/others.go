@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/router"
 )
 
@@ -35,7 +36,6 @@ type other struct {
 type questions struct {
 	*judge
 	batch   *delayedBatch
-	moved   bool // some shard has had another home
 	byOther map[other]*question
 	scratch []other
 }
@@ -46,12 +46,24 @@ type question struct {
 	positions []int
 }
 
-func (j *judge) newQuestions(q *delayedBatch) questions {
-	return questions{judge: j, batch: q, moved: j.writer != nil && len(j.station.view.Homes) > 0}
+func (j *judge) newQuestions(q *delayedBatch) questions { return questions{judge: j, batch: q} }
+
+// lastMove returns the first second in which the group is known to have been the home of all the shards that it has in a second.
+func (g *group) lastMove(in *ledger.Second) (end reading.Second) {
+	for _, shard := range in.Shards() {
+		for _, m := range g.station.view.Homes[shard].Moves {
+			if m.From != g.id {
+				end = max(end, cmp.Or(m.Released, ownership.Forever))
+			}
+		}
+	}
+	return end
 }
 
 // mayNeed reports false if no other group can have a reading of a second.
-func (qs *questions) mayNeed(own *ownSecond) bool { return qs.moved || len(own.lent) > 0 }
+func (qs *questions) mayNeed(own *ownSecond) bool {
+	return own.at < qs.movedBefore || len(own.lent) > 0
+}
 
 // othersWith returns the groups that may have a reading. They are valid until the next call.
 func (qs *questions) othersWith(r packed.Record, own *ownSecond) []other {
@@ -63,7 +75,7 @@ func (qs *questions) othersWith(r packed.Record, own *ownSecond) []other {
 			others = append(others, other{group: own.lent[i].To})
 		}
 	}
-	if qs.moved {
+	if own.at < qs.movedBefore {
 		for _, m := range v.Homes[v.City.Shard(cell)].Moves {
 			// The group is the home in the second of arrival, so any other had given the shard up by then.
 			if end := min(cmp.Or(m.Released, ownership.Forever), qs.arrival.At); m.From != qs.id && own.at < end {

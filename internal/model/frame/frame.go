@@ -98,7 +98,7 @@ func (f *Frame) Encode() []byte {
 	for s := range f.AllShares {
 		size += s.Size()
 	}
-	b := make([]byte, 0, size+4*(3+len(f.Shards)+2*len(f.Feeders.Feeds))+6*len(f.Whole))
+	b := make([]byte, 0, size+trailerSize+4*(3+len(f.Shards)+2*len(f.Feeders.Feeds))+6*len(f.Whole))
 	flags := uint16(f.Shed) << 8
 	if f.Unobserved {
 		flags |= unobservedFlag
@@ -162,11 +162,11 @@ func (f *Frame) Encode() []byte {
 
 // Decode reads a frame whose columns alias b. It checks the structure and that each share's speeds are in
 // order, and they, the attributes, the tags and the ages in range; whether the cells exist is for the caller, who knows the grid.
-func Decode(b []byte) (Frame, error) { return DecodeIn(nil, b) }
+func Decode(b []byte) (Frame, error) { return DecodeIn(new([]Share), b) }
 
-// DecodeIn is Decode, and uses the memory of some shares if that is enough.
-func DecodeIn(shares []Share, b []byte) (Frame, error) {
-	f, _, err := openWithTrailer(b, (*shareBuffer)(&shares))
+// DecodeIn is Decode, and keeps the shares in a buffer, which it replaces if that is too small.
+func DecodeIn(shares *[]Share, b []byte) (Frame, error) {
+	f, _, err := openWithTrailer(b, (*shareBuffer)(shares))
 	for s := range f.AllShares {
 		if !ascending(s.Speeds) {
 			return Frame{}, fmt.Errorf("frame has speeds out of order or range in cell %d", s.Cell)
@@ -329,7 +329,7 @@ func openSome(b []byte, buffer *shareBuffer, cells Spans) (_ Frame, trailer []by
 	}
 	columns := rows[rowSize*(shares+transfers):]
 	if *buffer == nil || cap(*buffer) < shares {
-		*buffer = make(shareBuffer, shares)
+		*buffer = make(shareBuffer, shares+cap(*buffer)/8) // One that is used again gets room for a fuller frame.
 	}
 	*buffer = (*buffer)[:0]
 	punctual, wanted, delayed := 0, cells, false

@@ -36,7 +36,7 @@ import (
 
 const (
 	maxMessage    = limits.MessageBytes
-	maxKeptBuffer = 1 << 20 // larger buffers are given back after use
+	maxKeptBuffer = 8 << 20 // larger buffers are given back after use; a hub sends several megabytes at each seal
 	dialTimeout   = 2 * time.Second
 	redialAfter   = 100 * time.Millisecond
 	// A connection whose bytes go unacknowledged for this long is given up, because

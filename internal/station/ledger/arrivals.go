@@ -3,7 +3,6 @@ package ledger
 import (
 	"crypto/sha256"
 	"errors"
-	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/epoch"
@@ -92,13 +91,13 @@ func (s *Second) trailer() epoch.Hash {
 	return epoch.Hash(s.arrivedHash.Sum(nil))
 }
 
-// KeptFrame returns the frame as stations keep it, which has the second's digest.
+// KeptFrame returns the frame as stations keep it, which has the second's digest. It is valid until the second changes.
 func (s *Second) KeptFrame() []byte {
 	if !s.hasTrailer() {
 		return s.Frame()
 	}
 	trailer := s.trailer()
-	return slices.Concat(s.Frame(), trailer[:])
+	return append(s.Frame(), trailer[:]...) // Encode leaves room for it.
 }
 
 var errArrivals = errors.New("the arrivals of a second are malformed")

@@ -49,6 +49,11 @@ func (x *Index) Seek(search *Search, b packed.Batch, ages []Age) {
 		}
 	}
 	// Each test misses the processor's cache, and in a loop of their own many are under way at once.
+	for _, p := range search.probes[before:] {
+		if f := p.run.filter; len(f) > 0 {
+			x.warmth += uint32(f[spread(p.key.hash, len(f))])
+		}
+	}
 	passed := slices.DeleteFunc(search.probes[before:], func(p probe) bool { return !p.run.filter.passes(p.key.hash) })
 	search.probes = search.probes[:before+len(passed)]
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
 
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -18,11 +17,19 @@ import (
 
 // A Builder turns saved readings into a frame's columns. It keeps its memory from one second to the next.
 type Builder struct {
-	Shares  []frame.Share // memory that the caller may use for those which it has filled
+	Shares  []frame.Share // memory for those that it returns, or that the caller has it fill
 	Cohorts bool          // each reading gets its vehicle's
 
 	columns frame.Share // of all blocks, end to end
+	extents []extent    // in order of cell
 	use     highwater.Mark
+}
+
+// An extent is where a cell's readings are in the columns.
+type extent struct {
+	cell       grid.Cell
+	start, end uint32
+	block      int32
 }
 
 // A sorter has the memory that one block needs on the way.
@@ -68,9 +75,14 @@ func (b *Builder) Release() {
 // The shares are in order of cell, and include every cell that has a reading. The salt changes no result.
 func (b *Builder) Fill(shares []frame.Share, r Readings, g *grid.Grid, salt uint64) int {
 	b.columns.Ages = b.columns.Ages[:0]
-	return b.fill(r, g, salt, func(_ int, cell grid.Cell) *frame.Share {
-		return &shares[sort.Search(len(shares), func(i int) bool { return shares[i].Cell >= cell })]
-	})
+	b.fill(r, g, salt)
+	distinct := 0
+	for _, e := range b.extents {
+		shares = shares[sort.Search(len(shares), func(i int) bool { return shares[i].Cell >= e.cell }):]
+		b.giveColumns(&shares[0], e, r)
+		distinct += int(e.end - e.start)
+	}
+	return distinct
 }
 
 // Delayed returns a share for each cell that has some delayed readings, in order.
@@ -86,18 +98,17 @@ func (b *Builder) Punctual(r Readings, g *grid.Grid, salt uint64) []frame.Share 
 }
 
 func (b *Builder) sharesOf(r Readings, g *grid.Grid, salt uint64) []frame.Share {
-	byBlock := make([][]frame.Share, len(r.blocks))
-	b.fill(r, g, salt, func(block int, cell grid.Cell) *frame.Share {
-		byBlock[block] = append(byBlock[block], frame.Share{Cell: cell, Slots: reading.AllSlots})
-		return &byBlock[block][len(byBlock[block])-1]
-	})
-	shares := slices.Concat(byBlock...)
-	slices.SortFunc(shares, func(a, b frame.Share) int { return cmp.Compare(a.Cell, b.Cell) })
-	return shares
+	b.fill(r, g, salt)
+	b.Shares = resize(b.Shares, len(b.extents))
+	for i, e := range b.extents {
+		b.Shares[i] = frame.Share{Cell: e.cell, Slots: reading.AllSlots}
+		b.giveColumns(&b.Shares[i], e, r)
+	}
+	return b.Shares
 }
 
-// fill calls shareOf for each cell that has readings, and never at once for two cells of one block.
-func (b *Builder) fill(r Readings, g *grid.Grid, salt uint64, shareOf func(block int, cell grid.Cell) *frame.Share) int {
+// fill makes the columns and their extents.
+func (b *Builder) fill(r Readings, g *grid.Grid, salt uint64) {
 	all, total := &b.columns, r.Len()
 	all.Speeds, all.X, all.Y = resize(all.Speeds, total), resize(all.X, total), resize(all.Y, total)
 	if b.Cohorts || slices.ContainsFunc(r.blocks, func(s *block) bool { return s.hasAttributes }) {
@@ -106,31 +117,32 @@ func (b *Builder) fill(r Readings, g *grid.Grid, salt uint64, shareOf func(block
 	if slices.ContainsFunc(r.blocks, func(s *block) bool { return s.hasTags }) {
 		all.Tags = resize(all.Tags, total)
 	}
-	starts := make([]int, len(r.blocks))
+	starts, ends := make([]uint32, len(r.blocks)), make([][packed.BlockCells]uint32, len(r.blocks))
 	for i := 1; i < len(starts); i++ {
-		starts[i] = starts[i-1] + r.blocks[i-1].count
+		starts[i] = starts[i-1] + uint32(r.blocks[i-1].count)
 	}
-	var distinct atomic.Int64
 	EachBlock(total, len(r.blocks), func(i int) {
 		s, sorter := r.blocks[i], sorters.Get().(*sorter)
 		defer sorters.Put(sorter)
-		hasAttributes := s.hasAttributes || b.Cohorts
-		cells := sorter.sortBySpeed(sorter.distinctOf(s, salt), hasAttributes, s.hasTags, b.Cohorts, len(all.Ages) > 0)
-		distinct.Add(int64(len(sorter.bySpeed)))
-		start := uint32(starts[i])
-		prefixSums(cells[:], start)
-		sorter.sortByCell(all, &cells)
-		for place, end := range &cells {
+		ends[i] = sorter.sortBySpeed(sorter.distinctOf(s, salt), s.hasAttributes || b.Cohorts, s.hasTags, b.Cohorts, len(all.Ages) > 0)
+		prefixSums(ends[i][:], starts[i])
+		sorter.sortByCell(all, &ends[i])
+	})
+	b.extents = b.extents[:0]
+	for i, start := range starts {
+		for place, end := range &ends[i] {
 			if end > start {
-				giveColumns(shareOf(i, s.block.Cell(g, place)), all, start, end, hasAttributes, s.hasTags)
+				b.extents = append(b.extents, extent{r.blocks[i].block.Cell(g, place), start, end, int32(i)})
 			}
 			start = end
 		}
-	})
-	return int(distinct.Load())
+	}
+	slices.SortFunc(b.extents, func(a, b extent) int { return cmp.Compare(a.cell, b.cell) })
 }
 
-func giveColumns(share, all *frame.Share, start, end uint32, hasAttributes, hasTags bool) {
+func (b *Builder) giveColumns(share *frame.Share, e extent, r Readings) {
+	all, start, end := &b.columns, e.start, e.end
+	hasAttributes, hasTags := r.blocks[e.block].hasAttributes || b.Cohorts, r.blocks[e.block].hasTags
 	share.Speeds, share.X, share.Y = all.Speeds[start:end], all.X[start:end], all.Y[start:end]
 	if hasAttributes && slices.ContainsFunc(all.Attributes[start:end], func(a reading.Attributes) bool { return a != 0 }) {
 		share.Attributes = all.Attributes[start:end]
