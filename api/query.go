@@ -151,7 +151,12 @@ const (
 
 // A Question is a one-off query about one window, anywhere within the cluster's retention. Its fields mean the same as in Query.
 type Question struct {
-	Area      Geometry  `json:"area"`
+	Network  string    `json:"network,omitempty" maxLength:"200" doc:"In place of area: a road network. The reply is then a list, with all steps of each segment in turn. It needs the archive."`
+	Segments []string  `json:"segments,omitempty" maxItems:"10000" doc:"With network: only these segments."`
+	Search   string    `json:"search,omitempty" maxLength:"300" doc:"With network: only the segments whose name or id contains these words."`
+	BBox     []float64 `json:"bbox,omitempty" minItems:"4" maxItems:"4" doc:"With network: only the segments that reach into this box: west, south, east, north."`
+
+	Area      Geometry  `json:"area,omitzero" required:"false"`
 	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0"`
 	Quantiles []float64 `json:"quantiles" nullable:"false" minItems:"1" maxItems:"128"`
 	WindowS   int       `json:"window_s,omitempty" minimum:"1" maximum:"3600" doc:"Give this, or from_ms and to_ms."`

@@ -18,7 +18,7 @@ func (c *Client) AskPeriod(ctx context.Context, q api.Question, progress func(fl
 	body, err := json.Marshal(q)
 	if err != nil {
 		return nil, err
-	} else if q.ToMS == 0 {
+	} else if q.ToMS == 0 && q.Network == "" {
 		return nil, errors.New("the question has no period: give ToMS, or use Ask")
 	}
 	err = c.anyGateway(ctx, func(gatewayURL string) (err error) {

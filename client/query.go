@@ -42,8 +42,8 @@ func (c *Client) PutCollection(ctx context.Context, collection api.Collection) (
 
 // Ask answers a one-off question about a window.
 func (c *Client) Ask(ctx context.Context, q api.Question) (a api.Answer, err error) {
-	if q.ToMS != 0 {
-		return a, errors.New("the question has a period: use AskPeriod")
+	if q.ToMS != 0 || q.Network != "" {
+		return a, errors.New("the question has a period or a network, and so several answers: use AskPeriod")
 	}
 	patience := 30 * time.Second
 	if q.PatienceS != nil {

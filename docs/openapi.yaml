@@ -3745,7 +3745,19 @@ components:
       additionalProperties: false
       properties:
         area:
-          $ref: "#/components/schemas/Geometry"
+          anyOf:
+            - $ref: "#/components/schemas/Geometry"
+            - type: "null"
+        bbox:
+          description: "With network: only the segments that reach into this box: west, south, east, north."
+          items:
+            format: double
+            type: number
+          maxItems: 4
+          minItems: 4
+          type:
+            - array
+            - "null"
         classes:
           description: Only readings of these classes are counted.
           items:
@@ -3835,6 +3847,12 @@ components:
           type:
             - number
             - "null"
+        network:
+          description: "In place of area: a road network. The reply is then a list, with all steps of each segment in turn. It needs the archive."
+          maxLength: 200
+          type:
+            - string
+            - "null"
         partial:
           description: Answer from what is there. What is missing then counts 0 in observed. A step that has nothing is still incomplete.
           type:
@@ -3855,6 +3873,20 @@ components:
           maxItems: 128
           minItems: 1
           type: array
+        search:
+          description: "With network: only the segments whose name or id contains these words."
+          maxLength: 300
+          type:
+            - string
+            - "null"
+        segments:
+          description: "With network: only these segments."
+          items:
+            type: string
+          maxItems: 10000
+          type:
+            - array
+            - "null"
         step_s:
           description: By default there is one answer for the whole span.
           format: int64
@@ -3917,7 +3949,6 @@ components:
             - integer
             - "null"
       required:
-        - area
         - quantiles
         - epsilon
       type: object

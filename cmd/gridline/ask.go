@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"text/tabwriter"
 
 	"github.com/alecthomas/kong"
 
@@ -16,10 +17,13 @@ import (
 
 type queryAskCommand struct {
 	questionFlags
-	End       flags.Moment     `placeholder:"TIME" help:"End of the window: how long ago (10m), a time today (17:30:00), or RFC 3339. By default now."`
-	From      *flags.LocalTime `group:"A period, from the archive" placeholder:"TIME" help:"Its start: 2027-03-01, 2027-03-01T07:30, 07:30 today, 2h ago, or 7d for the midnight seven days ago."`
-	To        flags.LocalTime  `group:"A period, from the archive" default:"0s" placeholder:"TIME" help:"Its end, which is not part of it. By default now."`
-	stepFlags `group:"A period, from the archive"`
+	Network     string `group:"Segments, from the archive" placeholder:"NAME" help:"In place of an area: a road network, such as city. With it, --box chooses segments."`
+	Search      string `group:"Segments, from the archive" placeholder:"NAME" help:"Only the segments whose name or id contains these words. The network is then city by default."`
+	segmentFlag `group:"Segments, from the archive"`
+	End         flags.Moment     `placeholder:"TIME" help:"End of the window: how long ago (10m), a time today (17:30:00), or RFC 3339. By default now."`
+	From        *flags.LocalTime `group:"A period, from the archive" placeholder:"TIME" help:"Its start: 2027-03-01, 2027-03-01T07:30, 07:30 today, 2h ago, or 7d for the midnight seven days ago."`
+	To          flags.LocalTime  `group:"A period, from the archive" default:"0s" placeholder:"TIME" help:"Its end, which is not part of it. By default now."`
+	stepFlags   `group:"A period, from the archive"`
 	jsonFlag
 	flags.Cluster
 }
@@ -29,10 +33,14 @@ func (*queryAskCommand) Help() string {
 
   gridline query ask --area harbor.geojson --window 10m
   gridline query ask --area school.geojson --from 30d --to 0d --days mon-fri --hours 7-9 --above 30
-  gridline query ask --area road.geojson --width 20 --class truck --from 2027-03-01 --to 2027-04-01 --step 1h -o march.csv`
+  gridline query ask --area road.geojson --width 20 --class truck --from 2027-03-01 --to 2027-04-01 --step 1h -o march.csv
+  gridline query ask --search "high street" --tag acme --from 30d --to 0d --step 1d`
 }
 
 func (c *queryAskCommand) Run(ctx context.Context, line *kong.Context, apiClient *client.Client) error {
+	if c.Search != "" || len(c.Segment) > 0 {
+		c.Network = cmp.Or(c.Network, "city")
+	}
 	if err := c.checkFlags(line); err != nil {
 		return err
 	}
@@ -50,10 +58,19 @@ func (c *queryAskCommand) Run(ctx context.Context, line *kong.Context, apiClient
 		Area: q.Area, WidthM: q.WidthM, Quantiles: q.Quantiles, Epsilon: q.Epsilon,
 		PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount, Measures: q.Measures,
 	}
+	if c.Network != "" {
+		question.Area, question.Network, question.Segments, question.Search = api.Geometry{}, c.Network, c.Segment, c.Search
+		if box := c.Box.degrees(); box != nil {
+			question.BBox = box[:]
+		}
+	}
 	if c.From != nil {
 		return c.askAboutPeriod(ctx, apiClient, question)
 	}
 	question.WindowS, question.EndMS = q.WindowS, c.End.Millis(localZone())
+	if c.Network != "" {
+		return c.askAboutSegments(ctx, apiClient, question)
+	}
 	done := showWaiting("Fetching the saved readings")
 	a, err := apiClient.Ask(ctx, question)
 	if done(); err != nil {
@@ -67,13 +84,59 @@ func (c *queryAskCommand) checkFlags(line *kong.Context) error {
 	for _, given := range line.Path {
 		switch f := given.Flag; {
 		case f == nil:
+		case c.Network != "" && f.Name == "area":
+			return errors.New("give --area or a network's segments, not both")
 		case c.From != nil && slices.Contains([]string{"window", "end"}, f.Name):
 			return fmt.Errorf("give --from or --%s, not both", f.Name)
-		case c.From == nil && slices.Contains([]string{"to", "step", "by", "days", "hours", "partial", "out"}, f.Name):
+		case c.From == nil && slices.Contains([]string{"to", "step", "by", "days", "hours", "partial", "out", "geometry"}, f.Name):
 			return fmt.Errorf("--%s goes with --from", f.Name)
 		}
 	}
 	return nil
+}
+
+// askAboutSegments asks about one window.
+func (c *queryAskCommand) askAboutSegments(ctx context.Context, apiClient *client.Client, q api.Question) error {
+	done := showWaiting("Matching the saved readings")
+	answers, err := apiClient.AskPeriod(ctx, q, nil)
+	if done(); err != nil {
+		return err
+	}
+	places, err := c.placesOf(ctx, apiClient, q)
+	if err != nil {
+		return err
+	}
+	labels := labelsOf(places)
+	return c.print(api.History{Answers: answers}, func(w *tabwriter.Writer) {
+		for _, a := range answers {
+			fmt.Fprintf(w, "%s to %s\t%s\t%s\n", timeOfDay(a.StartMS), timeOfDay(a.EndMS), cmp.Or(labels[placeID("", a.Segment)], a.Segment), c.describe(&a))
+		}
+	})
+}
+
+// placesOf returns a question's area or segments, under the query id "".
+func (c *queryAskCommand) placesOf(ctx context.Context, apiClient *client.Client, q api.Question) (places []api.Registered, _ error) {
+	if q.Network == "" {
+		return []api.Registered{{Query: api.Query{Area: q.Area}}}, nil
+	}
+	queries, err := apiClient.Queries(ctx)
+	// Only a standing query's list describes segments. One with other classes may give other limits.
+	i := slices.IndexFunc(queries, func(on api.Registered) bool { return on.Network == q.Network })
+	if err != nil || i < 0 && !c.Geometry {
+		return nil, err
+	} else if i < 0 {
+		return nil, fmt.Errorf("--geometry needs a standing query on the network %s: see gridline query add-streets", q.Network)
+	}
+	list, err := apiClient.FindPlaces(ctx, client.Search{Queries: []string{queries[i].ID}, Segments: q.Segments, Text: q.Search, BBox: c.Box.degrees(), Limit: 10_000})
+	sameLimits := slices.Equal(queries[i].Classes, q.Classes)
+	for _, p := range list.Queries {
+		p.ID, p.ThresholdsMPS = "", nil
+		if !sameLimits {
+			p.LimitMPS = 0
+		}
+		places = append(places, p)
+	}
+	return places, err
 }
 
 func (c *queryAskCommand) askAboutPeriod(ctx context.Context, apiClient *client.Client, q api.Question) error {
@@ -92,10 +155,16 @@ func (c *queryAskCommand) askAboutPeriod(ctx context.Context, apiClient *client.
 	if err != nil {
 		return err
 	}
-	t, err := f.newTable(nil)
+	places, err := c.placesOf(ctx, apiClient, q)
 	if err != nil {
 		return err
 	}
+	f.Above = c.Above // only to name the columns
+	t, err := f.newTable(places)
+	if err != nil {
+		return err
+	}
+	t.ofQuestion = true
 	var all api.History
 	bar := newProgressBar("Reading the archive")
 	for i := 0; i < len(parts) && err == nil; i++ {

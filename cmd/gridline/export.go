@@ -20,19 +20,29 @@ import (
 const answeredWithin = 10 * time.Second
 
 type exportCommand struct {
-	Out       string `short:"o" required:"" type:"path" placeholder:"FILE" help:"The file to write: answers.csv or answers.parquet."`
+	Out       string `short:"o" xor:"to" type:"path" placeholder:"FILE" help:"The file to write: answers.csv or answers.parquet."`
+	Topic     string `xor:"to,afresh" help:"In place of a file: a Kafka topic, which gets each answer as JSON. It always goes on where the topic ends."`
 	Resume    bool   `xor:"existing" help:"If the file exists, go on from each query's last window in it."`
-	Overwrite bool   `xor:"existing" help:"If the file exists, start it afresh."`
+	Overwrite bool   `xor:"existing,afresh" help:"If the file exists, start it afresh."`
 	streamFlags
+	kafkaFlags
 	jsonFlag
 }
 
 func (*exportCommand) Help() string {
-	return `It records until --for, --count or Ctrl-C ends it, and skips no window if a gateway fails meanwhile. Example:
+	return `It records until --for, --count or Ctrl-C ends it, and skips no window if a gateway fails meanwhile. Examples:
 
   gridline export harbor -o rush-hour.parquet --after 5m --for 2h
+  gridline export streets --topic speeds --brokers kafka-1:9092
 
 A kill loses nothing that was received. A Parquet file is brought up to date from time to time; until it is finished, all its rows are also in FILE` + export.LogSuffix + `.`
+}
+
+func (c *exportCommand) Validate() error {
+	if c.Out+c.Topic == "" {
+		return errors.New("give --out FILE, or --topic for Kafka")
+	}
+	return nil
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
@@ -40,6 +50,9 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return err
 	}
 	c.columns = true
+	if c.Topic != "" {
+		return c.toKafka(ctx)
+	}
 	file, err := c.open(ctx)
 	if err != nil {
 		return err

@@ -102,7 +102,7 @@ func labelsOf(queries []api.Registered) map[string]string {
 		id := placeID(q.ID, q.Segment)
 		labels[id] = cmp.Or(q.Name, id)
 		if q.Name != "" && named[q.Name] > 1 {
-			labels[id] += " (" + q.ID + ")"
+			labels[id] += " (" + cmp.Or(q.ID, q.Segment) + ")"
 		}
 	}
 	return labels

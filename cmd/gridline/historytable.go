@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -12,6 +13,10 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/twpayne/go-geom/encoding/geojson"
+	"github.com/twpayne/go-geom/encoding/wkb"
+	"github.com/twpayne/go-geom/encoding/wkt"
+
 	"github.com/gridline/gridline/api"
 )
 
@@ -19,11 +24,77 @@ import (
 type historyTable struct {
 	*periodFlags
 	table
-	labels    map[string]string // by placeID
-	mixedWith map[string]string // likewise
+	labels    map[string]string     // by placeID
+	mixedWith map[string]string     // likewise
+	places    map[string]tablePlace // likewise
 	notes     []string
 
 	percentiles, thresholds map[float64]string // the names of their columns
+	ofQuestion              bool               // it is about no standing query, and its answers are given the query ""
+	ownThresholds           bool               // any segment has one other than its limit
+}
+
+// A tablePlace is what a file says of a place in each of its rows.
+type tablePlace struct {
+	limitMPS float64 // of a segment
+	ways     string
+	shape    int64 // with --geometry: an index into the table's texts, plus 1
+}
+
+// placeOf leaves a deleted query without a shape.
+func (t *historyTable) placeOf(q *api.Registered) (p tablePlace) {
+	if q.Segment != "" {
+		p.limitMPS, p.ways = q.LimitMPS, strings.Trim(fmt.Sprint(q.OSMWayIDs), "[]")
+	}
+	if !t.Geometry {
+		return p
+	}
+	shape, err := (&geojson.Geometry{Type: q.Area.Type, Coordinates: &q.Area.Coordinates}).Decode()
+	if err != nil {
+		return p
+	}
+	var text string
+	if t.isCSV() {
+		text, _ = wkt.Marshal(shape) // which, like the other, takes any geometry of GeoJSON
+	} else {
+		encoded, _ := wkb.Marshal(shape, wkb.NDR)
+		text = string(encoded)
+	}
+	if !slices.Contains(t.shapeTypes, q.Area.Type) {
+		t.shapeTypes = append(t.shapeTypes, q.Area.Type)
+	}
+	p.shape = 1 + t.indexOf(text)
+	return p
+}
+
+func (f *stepFlags) isCSV() bool { return filepath.Ext(f.Out) == ".csv" }
+
+// setPlace gives the last row of a file the columns that do not depend on its step.
+func (t *historyTable) setPlace(p tablePlace) {
+	if p.limitMPS > 0 {
+		t.setCell(columnName{"limit_", t.Unit}, ofThousandths, 100*int64(math.Round(10*t.fromMPS(p.limitMPS))))
+	}
+	if p.ways != "" {
+		t.set("osm_way_ids", p.ways)
+	}
+	switch {
+	case p.shape == 0:
+	case t.isCSV():
+		t.setCell(columnName{"wkt"}, ofText, p.shape-1)
+	default:
+		t.setCell(columnName{"geometry"}, ofShape, p.shape-1)
+	}
+}
+
+// shareName returns that of the column of the share above a speed. Segments with different limits share one.
+func (t *historyTable) shareName(a *api.Answer, mps float64) string {
+	if a.Segment != "" && len(a.Above) == 1 && !t.ownThresholds && mps == t.places[placeID(a.Query, a.Segment)].limitMPS {
+		return "above_limit"
+	}
+	if t.thresholds[mps] == "" {
+		t.thresholds[mps] = fmt.Sprintf("above_%.4g_%s", math.Round(10*t.fromMPS(mps))/10, t.Unit)
+	}
+	return t.thresholds[mps]
 }
 
 // newTable returns an empty table. One for a file waits beside that, in a file without a name.
@@ -31,10 +102,15 @@ func (f *periodFlags) newTable(queries []api.Registered) (*historyTable, error) 
 	zone, err := f.zone()
 	t := &historyTable{
 		periodFlags: f, table: table{zone: zone, indexes: map[string]int64{}, spool: new(bytes.Buffer)},
-		labels: labelsOf(queries), mixedWith: map[string]string{}, percentiles: map[float64]string{}, thresholds: map[float64]string{},
+		labels: labelsOf(queries), mixedWith: map[string]string{}, places: map[string]tablePlace{}, ownThresholds: len(f.Above) > 0,
+		percentiles: map[float64]string{}, thresholds: map[float64]string{},
 	}
 	for _, q := range queries {
-		t.mixedWith[q.ID] = q.MixedWith
+		t.mixedWith[q.ID], t.places[placeID(q.ID, q.Segment)] = q.MixedWith, t.placeOf(&q)
+		t.ownThresholds = t.ownThresholds || q.Segment != "" && slices.ContainsFunc(q.ThresholdsMPS, func(mps float64) bool { return mps != q.LimitMPS })
+	}
+	if f.Geometry && f.Out == "" {
+		return nil, errors.New("--geometry goes with --out")
 	}
 	if f.Out == "" || err != nil {
 		return t, err
@@ -49,24 +125,27 @@ func (f *periodFlags) newTable(queries []api.Registered) (*historyTable, error) 
 	return t, os.Remove(spool.Name())
 }
 
-// ofQuestion reports whether the table is about no standing query.
-func (t *historyTable) ofQuestion() bool { return len(t.labels) == 0 }
-
 // addRow begins a row that says which query and step it is about.
 func (t *historyTable) addRow(s *step) {
 	t.newRow()
 	switch label := t.labels[placeID(s.Query, s.Segment)]; {
-	case t.ofQuestion():
+	case t.Out == "" && t.ofQuestion:
+		if s.Segment != "" {
+			t.set("segment", cmp.Or(label, s.Segment))
+		}
 	case t.Out == "":
 		t.set("query", label)
 	default:
-		t.set("query", s.Query)
+		if !t.ofQuestion {
+			t.set("query", s.Query)
+		}
 		if s.Segment != "" {
 			t.set("segment", s.Segment)
 		}
-		if label != placeID(s.Query, s.Segment) {
+		if label != "" && label != placeID(s.Query, s.Segment) {
 			t.set("name", label)
 		}
+		t.setPlace(t.places[placeID(s.Query, s.Segment)])
 	}
 	if road := t.mixedWith[s.Query]; road != "" {
 		t.set("mixed_with", road)
@@ -90,6 +169,9 @@ func (t *historyTable) collect(list *api.History) func(*step) {
 }
 
 func (t *historyTable) addStep(s *step) {
+	if t.ofQuestion {
+		s.Query = ""
+	}
 	t.addRow(s)
 	if t.Step == 0 && (t.By == "" || t.Out != "") {
 		t.set("start", time.UnixMilli(s.StartMS))
@@ -124,10 +206,7 @@ func (t *historyTable) addStep(s *step) {
 		t.setSpeed("mean", api.Value{SpeedMPS: s.MeanMPS, LowMPS: math.NaN()})
 	}
 	for _, share := range s.Above {
-		if t.thresholds[share.SpeedMPS] == "" {
-			t.thresholds[share.SpeedMPS] = fmt.Sprintf("above_%.4g_%s", math.Round(10*t.fromMPS(share.SpeedMPS))/10, t.Unit)
-		}
-		t.setBand(t.thresholds[share.SpeedMPS], 100*share.Share, 100*share.Low, 100*share.High, "percent")
+		t.setBand(t.shareName(&s.Answer, share.SpeedMPS), 100*share.Share, 100*share.Low, 100*share.High, "percent")
 	}
 	t.setSampling(&s.Answer)
 	if s.Standing != nil && s.Count > 0 {
@@ -180,7 +259,7 @@ func (t *historyTable) noteMissing(s *step) {
 	case s.Status != api.Incomplete:
 	case s.Reason == api.SuspendedReason:
 		t.note("Some bins were given up while the query was suspended. With --partial, the figures are of the others.")
-	case t.ofQuestion():
+	case t.ofQuestion:
 		t.note("The archive lacks some of the period. With --partial, the figures are of the part that it has.")
 	case s.Covered == 0:
 		t.note(`A query's history begins with the first whole bin after it was registered. For earlier times there are "gridline history import" and "gridline query ask --from".`)
@@ -229,7 +308,7 @@ func (t *historyTable) setSampling(a *api.Answer) {
 	}
 	set("mean", t.fromMPS(a.Sampling.MeanMPS[0]), t.fromMPS(a.Sampling.MeanMPS[1]), t.Unit)
 	for i, ends := range a.Sampling.Above {
-		set(t.thresholds[a.Above[i].SpeedMPS], 100*ends[0], 100*ends[1], "percent")
+		set(t.shareName(a, a.Above[i].SpeedMPS), 100*ends[0], 100*ends[1], "percent")
 	}
 }
 
@@ -260,7 +339,7 @@ func (f *periodFlags) output(t *historyTable, v any) error {
 		return f.print(v, t.print)
 	}
 	write := t.writeParquet
-	if filepath.Ext(f.Out) == ".csv" {
+	if f.isCSV() {
 		write = t.writeCSV
 	}
 	file, err := os.Create(f.Out)

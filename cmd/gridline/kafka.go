@@ -28,8 +28,8 @@ import (
 )
 
 type kafkaCommand struct {
-	Topics  []string      `arg:"" name:"topic" help:"The topics to consume."`
-	Brokers []string      `env:"GRIDLINE_KAFKA_BROKERS" default:"localhost:9092" placeholder:"HOST:PORT" help:"Some of Kafka's brokers. By default localhost:9092."`
+	Topics []string `arg:"" name:"topic" help:"The topics to consume."`
+	kafkaFlags
 	Format  string        `enum:"json,ode" default:"json" help:"json: Gridline's own readings. ode: J2735 basic safety messages from the US DOT's Operational Data Environment."`
 	Group   string        `help:"The consumer group. By default gridline-TOPIC-CLUSTER, with the cluster's id."`
 	Name    string        `help:"This source's name, unique in its group. By default the machine's."`
@@ -41,9 +41,13 @@ type kafkaCommand struct {
 
 	SessionTimeout time.Duration `default:"6s" help:"How long a dead source's partitions wait for another. The default is the least that brokers usually allow."`
 
-	Broker        brokerFlags `embed:"" prefix:"kafka-" envprefix:"GRIDLINE_KAFKA_" group:"Signing in to Kafka"`
 	flags.Cluster `embed:""`
 	jsonFlag      `embed:""`
+}
+
+type kafkaFlags struct {
+	Brokers []string    `env:"GRIDLINE_KAFKA_BROKERS" default:"localhost:9092" placeholder:"HOST:PORT" help:"Some of Kafka's brokers. By default localhost:9092."`
+	Broker  brokerFlags `embed:"" prefix:"kafka-" envprefix:"GRIDLINE_KAFKA_" group:"Signing in to Kafka"`
 }
 
 type brokerFlags struct {

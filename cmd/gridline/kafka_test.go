@@ -159,6 +159,7 @@ func TestKafka(t *testing.T) {
 	t.Run("new partitions, and a topic that is made again, are read", b.tryChangingTopic)
 	t.Run("each of two clusters gets every reading, or its source ends", b.tryTwoClusters)
 	t.Run("an open transaction holds back only its own readings", b.tryTransactions)
+	t.Run("an export that is stopped or killed goes on where its topic ends", b.tryExport)
 }
 
 func TestEveryKafkaReadingCountsOnceThroughCrashesWithinALongFirstGrace(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -160,5 +161,24 @@ func TestAnImportAndABackfillGiveEachSegmentItsReadings(t *testing.T) {
 		for _, q := range queries {
 			r.checkHistory(&imported, q, api.HistoryRequest{FromMS: from.UnixMilli(), ToMS: from.Add(2 * time.Hour).UnixMilli(), StepS: 1800})
 		}
+		question := api.Question{Network: "town", Quantiles: []float64{0.5, 0.85}, Epsilon: 0.05, Period: api.Period{FromMS: from.UnixMilli(), ToMS: from.Add(2 * time.Hour).UnixMilli(), StepS: 1800}}
+		question.ThresholdsMPS = []float64{2}
+		rows, err := r.Gateways.AskPeriod(t.Context(), question, nil)
+		if archiveDays == 0 {
+			if !strings.Contains(fmt.Sprint(err), "archive_days") {
+				t.Errorf("without an archive a question gets %v", err)
+			}
+			continue
+		}
+		check(t, err)
+		request := api.HistoryRequest{FromMS: question.FromMS, ToMS: question.ToMS, StepS: question.StepS}
+		recorded := must(r.Gateways.History(t.Context(), api.HistoryRequest{Queries: []string{"roads"}, FromMS: request.FromMS, ToMS: request.ToMS, StepS: request.StepS}))
+		for i := range rows {
+			if a, b := &rows[i], &recorded[i]; a.Segment != b.Segment || a.EndMS != b.EndMS || a.CloseCalls != b.CloseCalls || a.Area != b.Area || a.Vehicles != b.Vehicles {
+				t.Fatalf("a question gives %+v, and history %+v", a, b)
+			}
+			rows[i].Query, rows[i].Generation = "roads", recorded[i].Generation
+		}
+		r.checkRows(&imported, rows, func(record *audit.Record, rows []api.Answer) { record.History(queries[0], request, rows) })
 	}
 }

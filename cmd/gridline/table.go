@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/csv"
+	"encoding/json"
 	"fmt"
 	"io"
 	"reflect"
@@ -20,12 +21,13 @@ import (
 // A table is rows whose columns are those that any row has. So nothing can be written before the last row has come, and until then
 // the rows wait in a spool, at a few bytes a cell. Each cell is a number, whose meaning its column's kind gives.
 type table struct {
-	zone    *time.Location
-	columns []column // in the order in which they came
-	order   []int    // in which they are shown
-	texts   []string
-	indexes map[string]int64 // into texts
-	rows    int
+	zone       *time.Location
+	columns    []column // in the order in which they came
+	order      []int    // in which they are shown
+	texts      []string
+	indexes    map[string]int64 // into texts
+	rows       int
+	shapeTypes []string // as GeoJSON names them, each once
 
 	spool   io.ReadWriter
 	spooled *bufio.Writer
@@ -51,6 +53,7 @@ const (
 	ofTime                          // Unix milliseconds
 	ofWhole                         // the number itself
 	ofThousandths                   // of a number
+	ofShape                         // an index into texts, of Well-Known Binary; only Parquet has these
 )
 
 // newRow begins another row.
@@ -91,17 +94,21 @@ func (t *table) setCell(name columnName, kind columnKind, value int64) {
 func (t *table) set(name string, value any) {
 	switch v := value.(type) {
 	case string:
-		index, known := t.indexes[v]
-		if !known {
-			index, t.texts = int64(len(t.texts)), append(t.texts, v)
-			t.indexes[v] = index
-		}
-		t.setCell(columnName{name}, ofText, index)
+		t.setCell(columnName{name}, ofText, t.indexOf(v))
 	case int64:
 		t.setCell(columnName{name}, ofWhole, v)
 	case time.Time:
 		t.setCell(columnName{name}, ofTime, v.UnixMilli())
 	}
+}
+
+func (t *table) indexOf(text string) int64 {
+	index, known := t.indexes[text]
+	if !known {
+		index, t.texts = int64(len(t.texts)), append(t.texts, text)
+		t.indexes[text] = index
+	}
+	return index
 }
 
 func (t *table) names() (names []string) {
@@ -206,17 +213,22 @@ func (t *table) writeCSV(file io.Writer) error {
 // writeParquet makes a struct type for the schema, since only that keeps the order of the columns.
 func (t *table) writeParquet(out io.Writer) error {
 	const groupRows, rowsAtOnce = 100_000, 256
-	samples := [...]any{ofText: new(string), ofTime: new(time.Time), ofWhole: new(int64), ofThousandths: new(float64)}
+	samples := [...]any{ofText: new(string), ofTime: new(time.Time), ofWhole: new(int64), ofThousandths: new(float64), ofShape: new([]byte)}
 	var fields []reflect.StructField
+	options := []parquet.WriterOption{parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(groupRows)}
 	for _, i := range t.order {
 		c := &t.columns[i]
+		if c.kind == ofShape { // which makes the file GeoParquet, in longitude and latitude
+			types, _ := json.Marshal(t.shapeTypes)
+			options = append(options, parquet.KeyValueMetadata("geo", fmt.Sprintf(`{"version":"1.0.0","primary_column":%q,"columns":{%[1]q:{"encoding":"WKB","geometry_types":%s}}}`, c.name, types)))
+		}
 		fields = append(fields, reflect.StructField{Name: fmt.Sprint("F", i), Type: reflect.TypeOf(samples[c.kind]), Tag: reflect.StructTag(fmt.Sprintf("parquet:%q", c.name))})
 	}
 	texts := make([]parquet.Value, len(t.texts))
 	for i, text := range t.texts {
 		texts[i] = parquet.ByteArrayValue([]byte(text))
 	}
-	w := parquet.NewWriter(out, parquet.SchemaOf(reflect.New(reflect.StructOf(fields)).Interface()), parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(groupRows))
+	w := parquet.NewWriter(out, append(options, parquet.SchemaOf(reflect.New(reflect.StructOf(fields)).Interface()))...)
 	rows, done := make([]parquet.Row, rowsAtOnce), 0
 	err := t.eachRow(func(cells []cell) (err error) {
 		at := done % rowsAtOnce
@@ -226,7 +238,7 @@ func (t *table) writeParquet(out io.Writer) error {
 			switch {
 			case !c.present:
 				value, level = parquet.NullValue(), 0
-			case c.kind == ofText:
+			case c.kind == ofText, c.kind == ofShape:
 				value = texts[c.value]
 			case c.kind == ofTime:
 				value = parquet.Int64Value(time.UnixMilli(c.value).UnixNano())

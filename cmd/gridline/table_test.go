@@ -1,13 +1,18 @@
 package main
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/twpayne/go-geom/encoding/wkb"
 
 	"github.com/gridline/gridline/api"
 )
@@ -62,5 +67,38 @@ func TestALargeRequestIsDividedSoThatEachQuerysStepsStayTogether(t *testing.T) {
 		if query != len(queries) {
 			t.Errorf("of %d steps, only %d queries get all", steps, query)
 		}
+	}
+}
+
+func TestASavedTableOfSegmentsHasOneColumnForTheirLimitsAndCanHaveTheirLines(t *testing.T) {
+	save := func(name string) []byte {
+		f := periodFlags{stepFlags: stepFlags{Out: filepath.Join(t.TempDir(), name), Geometry: true, zoneFlag: zoneFlag{TZ: "UTC"}}, unitFlag: unitFlag{Unit: "kmh"}}
+		var places []api.Registered
+		for i, limit := range []float64{13.89, 8.33} {
+			q := api.Query{Area: api.LineString([][2]float64{{-3.5, 53}, {0.0000001, float64(i)}}), LimitMPS: limit, Measures: api.Measures{ThresholdsMPS: []float64{limit}}}
+			places = append(places, api.Registered{ID: "a", Segment: fmt.Sprint("s", i), OSMWayIDs: []int64{7, 8}, Query: q})
+		}
+		table := must(f.newTable(places))
+		for _, p := range places {
+			table.addStep(&step{Answer: api.Answer{Query: "a", Segment: p.Segment, Status: api.OK, Count: 2, Observed: 1, Final: true, Above: []api.Share{{SpeedMPS: p.LimitMPS, High: 0.5}}}})
+		}
+		check(t, f.output(table, nil))
+		return must(os.ReadFile(f.Out))
+	}
+	const want = `query,segment,limit_kmh,osm_way_ids,wkt,start,end,status,readings,mean_kmh,above_limit_percent,above_limit_low_percent,above_limit_high_percent,observed_percent
+a,s0,50,7 8,"LINESTRING (-3.5 53, 0.0000001 0)",1970-01-01T00:00:00Z,1970-01-01T00:00:00Z,ok,2,0,0,0,50,100
+a,s1,30,7 8,"LINESTRING (-3.5 53, 0.0000001 1)",1970-01-01T00:00:00Z,1970-01-01T00:00:00Z,ok,2,0,0,0,50,100
+`
+	if got := string(save("t.csv")); got != want {
+		t.Errorf("the CSV is\n%s", got)
+	}
+	type row struct {
+		Shape []byte `parquet:"geometry,optional"`
+	}
+	file := bytes.NewReader(save("t.parquet"))
+	geo, _ := must(parquet.OpenFile(file, file.Size())).Lookup("geo")
+	line := must(wkb.Unmarshal(must(parquet.Read[row](file, file.Size()))[1].Shape))
+	if !strings.Contains(geo, `"primary_column":"geometry"`) || !slices.Equal(line.FlatCoords(), []float64{-3.5, 53, 0.0000001, 1}) {
+		t.Errorf("the Parquet file has %v and %s", line, geo)
 	}
 }

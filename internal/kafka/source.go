@@ -1,4 +1,4 @@
-// Package kafka consumes readings from Kafka topics, and sends each to the station that saves it.
+// Package kafka consumes readings from Kafka topics, and sends each to the station that saves it. A [Sink] writes answers to a topic.
 //
 // Delivery is at least once, and a reading counts once however often it is sent. An offset is committed only when every
 // reading before it is settled, so a source that is killed and started again within the city's late_s loses nothing.

@@ -55,6 +55,25 @@ func (m *Map) Options() Options { return m.file.Options }
 // Matcher makes the network, which takes about 5 s for a million segments.
 func (m *Map) Matcher() (*Network, error) { return New(m.Streets(), m.file.Options) }
 
+// MatcherOf makes the network of the streets whose forward segments pass a test. It also returns the map's number for each segment of that.
+// A match depends only on the streets within reach, so a reading near no other street gets the same one as from Matcher.
+func (m *Map) MatcherOf(test func(Segment) bool) (_ *Network, segments []Segment, _ error) {
+	var some []api.Street
+	for s := range Segment(m.Segments()) {
+		switch {
+		case !m.Backward(s) && test(s):
+			some, segments = append(some, m.StreetAt(int(m.streetOf[s]))), append(segments, s)
+		case m.Backward(s) && len(segments) > 0 && segments[len(segments)-1] == s-1:
+			segments = append(segments, s)
+		}
+	}
+	if len(some) == 0 {
+		return nil, nil, nil
+	}
+	n, err := New(some, m.file.Options)
+	return n, segments, err
+}
+
 // Bytes is about the memory that the map takes, once it has been searched and a gateway has spelt out the segments' ids.
 func (m *Map) Bytes() int {
 	const perStreet, perSegment = 64, 32

@@ -34,8 +34,21 @@ type doubtful struct {
 // doubts has the doubtful answers by query. Their windows are fetched again.
 type doubts map[string]doubtful
 
-// rest cuts from some answers what the log has.
-func (all doubts) rest(answers []api.Answer) []api.Answer {
+// ProgressAfter returns that of a recording which has only whole answers, given the last of each query.
+func ProgressAfter(last []api.Answer) Progress {
+	p := Progress{LastEndMS: map[string]int64{}, doubtful: doubts{}}
+	for _, a := range last {
+		p.LastEndMS[a.Query] = a.EndMS
+		if a.RowsLeft != nil && *a.RowsLeft > 0 {
+			p.doubtful[a.Query], p.LastEndMS[a.Query] = doubtful{endMS: a.EndMS, version: a.NetworkVersion, rowsLeft: *a.RowsLeft}, cmp.Or(a.FirstEndMS, a.EndMS)-1000
+		}
+	}
+	return p
+}
+
+// Rest cuts from the stream's next answers what the recording has.
+func (p *Progress) Rest(answers []api.Answer) []api.Answer {
+	all := p.doubtful
 	if len(all) == 0 {
 		return answers
 	}

@@ -170,7 +170,7 @@ func (r *Recording) Write(answers ...api.Answer) error {
 	if err := context.Cause(r.running); err != nil {
 		return err
 	}
-	answers = r.doubtful.rest(answers)
+	answers = r.Rest(answers)
 	const answersPerScribe = 500
 	n := min(1+len(answers)/answersPerScribe, len(r.scribes))
 	parallel.For(n, n, func(i int) { r.scribes[i].write(answers[i*len(answers)/n : (i+1)*len(answers)/n]) })

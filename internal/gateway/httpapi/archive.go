@@ -19,7 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
 const (
@@ -37,7 +37,7 @@ type askReply struct {
 }
 
 // answerFromArchive first waits for the period's end, if that is about to be sealed.
-func (h *questionHandlers) answerFromArchive(ctx context.Context, q ask.Question, progress func(float64)) (answers historyEvents, _ error) {
+func (h *questionHandlers) answerFromArchive(ctx context.Context, q question, progress func(float64)) (answers historyEvents, _ error) {
 	unconfirmed, failure := h.history.UnconfirmedMasks(ctx)
 	s, err := h.history.Source()
 	for _, end := q.Period.Span(q.Period.Steps() - 1); s != nil && s.SealsSoon(end) && ctx.Err() == nil; s, err = h.history.Source() {
@@ -48,15 +48,19 @@ func (h *questionHandlers) answerFromArchive(ctx context.Context, q ask.Question
 	}
 	s.Patience = time.Duration(q.Query.Patience) * time.Millisecond
 	s.MaskEverywhere(unconfirmed)
-	found, err := s.Answer(ctx, q, progress)
+	found, err := s.Answer(ctx, q.Question, progress)
 	if err = cmp.Or(err, failure); err != nil {
 		return nil, fmt.Errorf("the archive cannot be read: %w", err)
 	}
-	shown := new(gateway.Query{Query: *q.Query, Digest: area.Digest(q.Query.Area), BBox: area.Bounds(q.Query.Area).Degrees()}.Asking(nil, nil))
 	answers = make(historyEvents, len(found))
-	for step, a := range found {
+	for i, a := range found {
+		step, place := i/q.places(), i%q.places()
 		start, _ := q.Period.Span(step)
-		answers[step] = gateway.Event{Query: shown, Answer: a.Answer, Step: &gateway.Step{Start: start, CutoffMS: a.CutoffMS, MostInStop: a.MostInStop}}
+		e := &answers[place*q.Period.Steps()+step]
+		*e = gateway.Event{Query: q.shown, Answer: a.Answer, Step: &gateway.Step{Start: start, CutoffMS: a.CutoffMS, MostInStop: a.MostInStop}}
+		if q.Segments != nil {
+			e.Row, e.Step.Version = gateway.Row{Map: q.segments, Segment: q.Segments.Chosen[place], Left: gateway.NotInStream, CloseCalls: a.CloseCalls}, q.segments.Version()
+		}
 	}
 	return answers, nil
 }
@@ -68,9 +72,9 @@ type periodAnswers struct {
 }
 
 // reserveAnswers takes the memory of a question's answers.
-func (h *questionHandlers) reserveAnswers(p *access.Principal, q ask.Question) (*reservation, error) {
-	const ofStep, ofFigure = int(unsafe.Sizeof(ask.Answer{}) + unsafe.Sizeof(gateway.Event{}) + unsafe.Sizeof(gateway.Step{})), 8
-	bytes := q.Period.Steps() * (ofStep + ofFigure*(len(q.Query.Quantiles)+len(q.Query.Thresholds)))
+func (h *questionHandlers) reserveAnswers(p *access.Principal, q question) (*reservation, error) {
+	const ofStep, ofFigure = int(unsafe.Sizeof(ask.Answer{}) + unsafe.Sizeof(gateway.Event{}) + unsafe.Sizeof(gateway.Step{}) + unsafe.Sizeof(pane.Sum{})), 8
+	bytes := q.Period.Steps() * q.places() * (ofStep + ofFigure*(len(q.Query.Quantiles)+len(q.Query.Thresholds)))
 	held := &reservation{pool: h.memory, principal: p}
 	return held, held.add(bytes)
 }
@@ -101,7 +105,11 @@ func (h *questionHandlers) askAboutPeriod(ctx context.Context, in api.Question, 
 	return r, err
 }
 
-func (h *questionHandlers) compileAboutPeriod(ctx context.Context, in api.Question, c *city.City) (q ask.Question, err error) {
+func (h *questionHandlers) compileAboutPeriod(ctx context.Context, in api.Question, c *city.City) (q question, err error) {
+	if in.Period == (api.Period{}) { // A network's window may have as many answers, and take as long.
+		q, _, err = h.compileQuestion(ctx, in, c)
+		return q, err
+	}
 	switch days := max(h.backend.archive().Days, leastSpanDays) + 1; {
 	case in.WindowS != 0 || in.EndMS != 0:
 		return q, invalid("body.window_s", "give window_s and end_ms, or from_ms and to_ms, but not both")
@@ -121,9 +129,10 @@ func (h *questionHandlers) compileAboutPeriod(ctx context.Context, in api.Questi
 	in.WindowS = min(int(c.ArchivePiece()), c.RetentionS) // which is what the mergers are asked for, and the token is charged
 	query, err := h.compileArea(ctx, in, c)
 	if err == nil {
-		err = h.backend.chargeHistory(ctx, query)
+		q, err = h.newQuestion(ctx, in, &query)
 	}
-	return ask.Question{Query: &query, Period: period, Partial: in.Partial}, err
+	q.Period = period
+	return q, err
 }
 
 func replyOf(ctx context.Context, job *ask.Job[periodAnswers], wait time.Duration) (*askReply, error) {

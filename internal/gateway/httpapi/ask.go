@@ -77,13 +77,10 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 	if err := h.acquireQuota(ctx); err != nil { // first, or any number of questions could wait to be compiled
 		return nil, err
 	}
-	if in.Body.Period != (api.Period{}) {
+	if in.Body.Period != (api.Period{}) || in.Body.Network != "" {
 		return h.askAboutPeriod(ctx, in.Body, c)
 	}
 	q, retained, err := h.compileQuestion(ctx, in.Body, c)
-	if err == nil {
-		err = h.backend.chargeHistory(ctx, q)
-	}
 	if err != nil {
 		h.releaseQuota(ctx)
 		return nil, err
@@ -91,7 +88,7 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 	// Only the archive knows of the time before the cluster was started, which is a grace after its first second, and of an overlap that 0.9.0 copied. And it is the quicker for a long window.
 	// If its store fails or hangs, the stations still have their own readings. A window up to now is then answered as a live one is.
 	const longWindow = 120
-	window := ask.Window{Start: q.FirstEnd - reading.Second(q.Window), End: q.FirstEnd}
+	window := q.Period.(ask.Window)
 	early, _ := inspect(h.backend, func(node.Now) bool {
 		cluster := &h.backend.View().Cluster
 		return window.Start < max(cluster.First+reading.Second(c.Schedule.First()/time.Second), cluster.AdoptedTo, cluster.MovedBy())
@@ -99,7 +96,7 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 	state := h.backend.archive()
 	needed := !retained || state.On() && early && in.Body.EndMS != 0
 	if needed || state.On() && (early || min(state.Before, window.End)-window.Start >= longWindow) && h.storeAnswers(ctx) {
-		answers, err := h.answerFromArchive(ctx, ask.Question{Query: &q, Period: window}, func(float64) {})
+		answers, err := h.answerFromArchive(ctx, q, func(float64) {})
 		if err == nil {
 			h.releaseQuota(ctx)
 			return &askReply{Status: http.StatusOK, Body: answerOf(&answers[0])}, nil
@@ -108,7 +105,7 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 			return nil, err
 		}
 	}
-	return h.askMergers(ctx, q, c)
+	return h.askMergers(ctx, *q.Query, c)
 }
 
 // allowForOverlap makes the mergers' answer incomplete if history has readings of its window that came from another cluster as bins alone.
@@ -195,7 +192,7 @@ func (h *questionHandlers) compileArea(ctx context.Context, question api.Questio
 		question.PatienceS = new(questionPatienceS)
 	}
 	q, err = h.backend.compileWithinLimits(ctx, "ask-"+rand.Text(), api.Query{
-		Area: question.Area, WidthM: question.WidthM, Quantiles: question.Quantiles, WindowS: question.WindowS, RefreshS: 1,
+		Network: question.Network, Area: question.Area, WidthM: question.WidthM, Quantiles: question.Quantiles, WindowS: question.WindowS, RefreshS: 1,
 		Epsilon: question.Epsilon, PatienceS: question.PatienceS, MinSpeedMPS: question.MinSpeedMPS, MinCount: question.MinCount,
 		Measures: question.Measures,
 	}, "body.area", c)
@@ -204,7 +201,16 @@ func (h *questionHandlers) compileArea(ctx context.Context, question api.Questio
 }
 
 // compileQuestion compiles one about a window, and reports whether the stations still have that.
-func (h *questionHandlers) compileQuestion(ctx context.Context, question api.Question, c *city.City) (q view.Query, retained bool, err error) {
+func (h *questionHandlers) compileQuestion(ctx context.Context, in api.Question, c *city.City) (q question, retained bool, _ error) {
+	compiled, retained, err := h.compileWindow(ctx, in, c)
+	if err == nil {
+		q, err = h.newQuestion(ctx, in, &compiled)
+	}
+	q.Period = ask.Window{Start: compiled.FirstEnd - reading.Second(compiled.Window), End: compiled.FirstEnd}
+	return q, retained, err
+}
+
+func (h *questionHandlers) compileWindow(ctx context.Context, question api.Question, c *city.City) (q view.Query, retained bool, err error) {
 	if question.WindowS == 0 {
 		return q, false, invalid("body.window_s", "give window_s, or from_ms and to_ms")
 	}

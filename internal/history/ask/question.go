@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
@@ -35,12 +36,14 @@ func (w Window) Span(int) (start, end reading.Second)            { return w.Star
 func (w Window) Seconds(int) reading.Second                      { return w.End - w.Start }
 func (w Window) StepOf(reading.Second) (step int, selected bool) { return 0, true }
 
-// A Question is about one area and filter over a period.
+// A Question is about one filter over a period, in one area or on some segments.
 type Question struct {
 	Query  *view.Query
 	Period Period
 	// Partial leaves out each station's bins that lack anything, and counts them as not observed.
 	Partial bool
+	// Segments, if set, take the place of the query's area. One that has no thresholds then has each segment's limit.
+	Segments *Segments
 }
 
 // An Answer is that of one step.
@@ -48,22 +51,24 @@ type Answer struct {
 	answer.Answer
 	CutoffMS   int64 // when it is complete
 	MostInStop int   // as in history.Answer, or 0 if it was not worked out
+	CloseCalls uint64
 }
 
-// Answer returns an answer for each step. Meanwhile it reports its progress, from 0 to 1.
+// Answer returns an answer for each step, and with segments for each of those within each step. Meanwhile it reports its progress, from 0 to 1.
 func (s *Source) Answer(ctx context.Context, q Question, progress func(float64)) (answers []Answer, _ error) {
 	c := s.Archive.City
 	window, isWindow := q.Period.(Window)
 	s.emptyBefore = isWindow && window.End > s.Cluster.First
-	compiled := pane.Compile(&c.Grid, q.Query, nil)
-	compiled.Epsilon = 0 // Rounding would save little, and answers would depend on how the files were cut.
-	a := &answering{Source: s, Question: q, times: c.Schedule, bin: reading.Second(c.HistoryBinS), survey: pane.NewSurvey(c, []*pane.Query{compiled})}
+	a := &answering{Source: s, Question: q, times: c.Schedule, bin: reading.Second(c.HistoryBinS)}
+	if err := a.compile(); err != nil {
+		return nil, err
+	}
 	a.from, _ = q.Period.Span(0)
 	_, a.to = q.Period.Span(q.Period.Steps() - 1)
 	a.arrivalEnd = max(min(a.to, s.Open), s.Open-1) // The frames of the newest seal may still be on their way.
 	sel := &selection[part]{
-		survey: a.survey, from: a.from, to: a.lastArrival(a.to), binning: pane.Binning[part]{Of: a.partOf, SameUntil: a.sameUntil}, selectsAny: a.selectsAny, take: a.take,
-		batch: openSteps * (a.to - a.from) / reading.Second(q.Period.Steps()),
+		survey: a.survey, from: a.from, to: a.lastArrival(a.to), binning: pane.Binning[part]{Of: a.partOf, SameUntil: a.sameUntil}, selectsAny: a.selectsAny, take: a.take, assign: a.assign,
+		batch: openSteps * (a.to - a.from) / reading.Second(q.Period.Steps()*a.places),
 	}
 	done := 0.0
 	sel.passed = func(arrival reading.Second) {
@@ -75,7 +80,7 @@ func (s *Source) Answer(ctx context.Context, q Question, progress func(float64))
 	for a.spoilt = (map[stationBin][]city.StationID{}); ; {
 		known := len(a.spoilt)
 		err := s.again(func() error {
-			a.sums, a.answers, a.counted = make([]pane.Sum, q.Period.Steps()), nil, map[stationBin]bool{}
+			a.sums, a.answers, a.counted = make([]pane.Sum, q.Period.Steps()*a.places), nil, map[stationBin]bool{}
 			return scan(ctx, s, sel)
 		})
 		if err != nil {
@@ -84,6 +89,19 @@ func (s *Source) Answer(ctx context.Context, q Question, progress func(float64))
 			return a.answers, a.boundStops(ctx)
 		}
 	}
+}
+
+func (a *answering) compile() (err error) {
+	c, exact := a.Archive.City, *a.Query
+	exact.Epsilon = 0 // Rounding would save little, and answers would depend on how the files were cut.
+	var queries []*pane.Query
+	if a.Segments == nil {
+		queries = append(queries, pane.Compile(&c.Grid, &exact, nil))
+	} else {
+		queries, a.assign, err = a.Segments.compile(&c.Grid, &exact)
+	}
+	a.survey, a.places = pane.NewSurvey(c, queries), len(queries)
+	return err
 }
 
 // openSteps is about how many steps are being summed at a time. That bounds a question's memory.
@@ -97,10 +115,12 @@ type answering struct {
 	Question
 	times         schedule.Schedule
 	survey        *pane.Survey
+	places        int // the survey's queries
+	assign        func([]pane.Assignment, *frame.Share) []pane.Assignment
 	from, to, bin reading.Second
 	arrivalEnd    reading.Second // the delayed readings that count arrived before it
 
-	sums    []pane.Sum // by step
+	sums    []pane.Sum // by step, and then by place
 	answers []Answer   // of the first steps
 
 	// With late_s, a partial question gets a bin in several parts, by the hours in which they arrived. Keeping those apart
@@ -112,6 +132,7 @@ type answering struct {
 type stationBin struct {
 	home  city.StationID
 	start reading.Second
+	place int
 }
 
 // A part is a step, or of a partial question one bin of a step.
@@ -154,11 +175,13 @@ func (a *answering) selectsAny(from, to reading.Second) bool {
 
 func (a *answering) take(home city.StationID, t *pane.Tally[part]) {
 	for _, p := range t.Bins() {
-		sum := t.Sum(0, p)
-		if a.Partial {
-			sum = a.wholeOrNothing(stationBin{home, p.bin}, sum)
+		for _, place := range a.survey.QueriesOf(home) {
+			sum := t.Sum(place, p)
+			if a.Partial {
+				sum = a.wholeOrNothing(stationBin{home, p.bin, place}, sum)
+			}
+			a.sums[p.step*a.places+place].Add(sum)
 		}
-		a.sums[p.step].Add(sum)
 	}
 }
 
@@ -176,20 +199,20 @@ func (a *answering) wholeOrNothing(b stationBin, sum pane.Sum) pane.Sum {
 		a.spoilt[b] = lacking
 	}
 	a.counted[b] = false
-	return pane.Sum{Missing: float64(a.bin) * a.survey.Share(0, b.home), Stations: lacking}
+	return pane.Sum{Missing: float64(a.bin) * a.survey.Share(b.place, b.home), Stations: lacking}
 }
 
 // answerBefore answers the steps to which nothing is added from a second of arrival on.
 func (a *answering) answerBefore(arrival reading.Second) {
-	for step := len(a.answers); step < len(a.sums); step++ {
-		if _, end := a.Period.Span(step); a.lastArrival(end) > arrival {
+	for i := len(a.answers); i < len(a.sums); i++ {
+		if _, end := a.Period.Span(i / a.places); a.lastArrival(end) > arrival {
 			return
 		}
-		a.answers, a.sums[step] = append(a.answers, a.answer(step, a.sums[step])), pane.Sum{}
+		a.answers, a.sums[i] = append(a.answers, a.answer(i/a.places, i%a.places, a.sums[i])), pane.Sum{}
 	}
 }
 
-func (a *answering) answer(step int, sum pane.Sum) (r Answer) {
+func (a *answering) answer(step, place int, sum pane.Sum) (r Answer) {
 	_, r.End = a.Period.Span(step)
 	whole := float64(a.Period.Seconds(step))
 	if !sum.Complete() {
@@ -202,7 +225,16 @@ func (a *answering) answer(step int, sum pane.Sum) (r Answer) {
 	for _, p := range sum.Panes {
 		window.Add(p)
 	}
-	window.Answer(&a.Query.Spec, &r.Answer)
+	spec := a.Query.Spec
+	if s := a.Segments; s != nil && len(spec.Thresholds) == 0 {
+		if limit := s.Map.Limit(s.Chosen[place], spec.Classes); limit > 0 {
+			spec.Thresholds = []reading.Speed{limit}
+		}
+	}
+	window.Answer(&spec, &r.Answer)
+	if r.Count > 0 {
+		r.CloseCalls = sum.CloseCalls
+	}
 	sum.Facts.Unobserved += sum.Missing
 	sum.Facts.Describe(&r.Answer, whole, window.Totals().Count)
 	r.SilentShare = answer.CeilShare(sum.SilentTime, whole)

@@ -117,3 +117,32 @@ func TestMendingGivesEachSegmentTheBinsThatTheArchiveHasForIt(t *testing.T) {
 		t.Errorf("segments lack %v, and only the eastern street should lack an hour", lacking)
 	}
 }
+
+func TestAQuestionGivesEachChosenSegmentItsReadingsAndOnlyTheNearOnesLackAny(t *testing.T) {
+	w, q := newNetworkWorld(t, 1_000_500), networkQuery()
+	for name := range w.files.Files() {
+		if from, _ := archive.SecondsOfFile(name); from == monday+past.Hour && strings.Contains(name, "station-2") {
+			w.must(w.files.Remove(t.Context(), name))
+		}
+	}
+	p, chosen := w.period(0, 4*past.Hour, api.HistoryRequest{StepS: int64(past.Hour)}), []roads.Segment{1, 4, 5}
+	answers, err := w.Answer(t.Context(), Question{Query: q, Period: p, Segments: &Segments{w.Map, chosen}}, func(float64) {})
+	w.must(err)
+	var lacking []int
+	var counted uint64
+	for i, a := range answers {
+		street, backward := w.Street(chosen[i%len(chosen)])
+		own := *w.world
+		own.saved = slices.DeleteFunc(slices.Clone(w.saved), func(r saved) bool {
+			return w.matches[r.Reading].Street != street || w.matches[r.Reading].Backward != backward
+		})
+		if counted += a.Count; a.Complete() {
+			own.check(q, p, i/len(chosen), &a.Answer, a.CutoffMS)
+		} else {
+			lacking = append(lacking, i)
+		}
+	}
+	if len(answers) != 12 || counted == 0 || !slices.Equal(lacking, []int{1, 2, 4, 5}) { // The first hour's late readings arrived in the second.
+		t.Errorf("of %d answers with %d readings, %v are incomplete", len(answers), counted, lacking)
+	}
+}

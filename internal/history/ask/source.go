@@ -20,6 +20,7 @@ import (
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/history/succession"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -99,7 +100,8 @@ type selection[B comparable] struct {
 	take   func(city.StationID, *pane.Tally[B]) // is given each home's part of each hour, one at a time
 	passed func(arrival reading.Second)         // all before it has been taken
 
-	imported func(importedSeconds) // if set, is told of them, by several goroutines at once
+	assign   func([]pane.Assignment, *frame.Share) []pane.Assignment // if set, it is for Tally.AddAssigned
+	imported func(importedSeconds)                                   // if set, is told of them, by several goroutines at once
 }
 
 var (
@@ -169,6 +171,9 @@ func (sel *selection[B]) arrivalsIn(s *Source, hour reading.Second) (from, to re
 func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*archive.Listing, error), want archive.Want) (tally *pane.Tally[B], _ error) {
 	err := sel.read(ctx, s, listing, want, sel.survey.Bounds(want.Home), func(binning pane.Binning[B], want *archive.Want) func(*past.Block) {
 		tally = pane.NewTally(sel.survey, binning)
+		if sel.assign != nil {
+			return func(b *past.Block) { tally.AddAssigned(b, sel.assign) }
+		}
 		if tally.TakesColumns(want.Home) {
 			want.Needs, want.AllTimes = tally.Needs, s.earlierLate
 		}

@@ -14,21 +14,22 @@ import (
 // A question is summed by step, which spares it reading the times, so even an hour of that vehicle would pass for one stop.
 // Those steps alone are read again, and counted by bin as history does.
 func (a *answering) boundStops(ctx context.Context) error {
-	needs := func(step int) bool {
-		r := &a.answers[step]
-		return r.Flow.Fleet.Excess > answer.StopS && r.Evidence(int(a.Period.Seconds(step))).Thin
-	}
-	var steps []int
-	for step := range a.answers {
-		if needs(step) {
-			steps = append(steps, step)
+	var thin, steps []int // the answers, and their steps
+	for i := range a.answers {
+		if r := &a.answers[i]; r.Flow.Fleet.Excess > answer.StopS && r.Evidence(int(a.Period.Seconds(i/a.places))).Thin {
+			thin, steps = append(thin, i), append(steps, i/a.places)
 		}
 	}
+	steps = slices.Compact(steps)
 	if len(steps) == 0 {
 		return nil
 	}
-	var counts map[part]uint64
-	sel := &selection[part]{survey: a.survey, passed: func(reading.Second) {}}
+	type answerBin struct {
+		answer int
+		bin    reading.Second
+	}
+	var counts map[answerBin]uint64
+	sel := &selection[part]{survey: a.survey, assign: a.assign, passed: func(reading.Second) {}}
 	sel.from, _ = a.Period.Span(steps[0])
 	_, end := a.Period.Span(steps[len(steps)-1])
 	sel.to = a.lastArrival(end)
@@ -44,24 +45,26 @@ func (a *answering) boundStops(ctx context.Context) error {
 			return a.selectsAny(max(from, start), min(to, end))
 		})
 	}
-	sel.take = func(_ city.StationID, t *pane.Tally[part]) {
+	sel.take = func(home city.StationID, t *pane.Tally[part]) {
 		for _, p := range t.Bins() {
-			for _, summed := range t.Sum(0, p).Panes {
-				counts[p] += summed.Count()
+			for _, place := range a.survey.QueriesOf(home) {
+				for _, summed := range t.Sum(place, p).Panes {
+					counts[answerBin{p.step*a.places + place, p.bin}] += summed.Count()
+				}
 			}
 		}
 	}
 	err := a.again(func() error {
-		counts = map[part]uint64{}
+		counts = map[answerBin]uint64{}
 		return scan(ctx, a.Source, sel)
 	})
 	all, fullest := map[int]uint64{}, map[int]uint64{}
 	for p, n := range counts {
-		all[p.step], fullest[p.step] = all[p.step]+n, max(fullest[p.step], n)
+		all[p.answer], fullest[p.answer] = all[p.answer]+n, max(fullest[p.answer], n)
 	}
-	for _, step := range steps {
-		if r := &a.answers[step]; all[step] >= r.Count { // Some may be out of reach by now.
-			r.MostInStop = answer.MostInStop(fullest[step], a.bin)
+	for _, i := range thin {
+		if r := &a.answers[i]; all[i] >= r.Count { // Some may be out of reach by now.
+			r.MostInStop = answer.MostInStop(fullest[i], a.bin)
 		}
 	}
 	return err

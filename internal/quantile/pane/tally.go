@@ -66,6 +66,9 @@ func NewSurvey(c *city.City, queries []*Query) *Survey {
 // Homes returns, in order, the homes whose blocks the queries need.
 func (s *Survey) Homes() []city.StationID { return slices.Sorted(maps.Keys(s.homes)) }
 
+// QueriesOf returns, in order, the indexes of the queries that touch one of those homes' cells. The caller must not change them.
+func (s *Survey) QueriesOf(home city.StationID) []int { return s.homes[home].queries }
+
 // Cells returns, in order, the cells that they need of one of those. The caller must not change them.
 func (s *Survey) Cells(home city.StationID) []grid.Cell { return s.homes[home].cells }
 
@@ -85,6 +88,8 @@ func (s *Survey) Share(query int, home city.StationID) float64 {
 type Sum struct {
 	Panes []sketch.Pane
 	Facts observation.Facts
+
+	CloseCalls uint64 // of assigned readings
 
 	SilentTime float64 // added up over the stations and sources that were silent
 
@@ -106,6 +111,7 @@ func (s *Sum) Add(other Sum) {
 		s.Panes = []sketch.Pane{sketch.Merge(0, s.Panes...)}
 	}
 	s.Facts.Add(other.Facts)
+	s.CloseCalls += other.CloseCalls
 	s.Missing += other.Missing
 	s.MissingDelayed += other.MissingDelayed
 	s.SilentTime += other.SilentTime

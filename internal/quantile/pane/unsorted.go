@@ -116,10 +116,11 @@ type binRun struct {
 }
 
 type keptSpeeds struct {
-	speeds   []reading.Speed
-	stopped  int // besides those
-	unjudged reading.Unjudged
-	cohorts  reading.Cohorts
+	speeds     []reading.Speed
+	stopped    int // besides those
+	unjudged   reading.Unjudged
+	cohorts    reading.Cohorts
+	closeCalls uint64
 }
 
 var sieves = sync.Pool{New: func() any { return &sieve{kept: map[sumKey]*keptSpeeds{}} }}
@@ -198,7 +199,7 @@ func (t *Tally[B]) appendRuns(runs []binRun, e past.Extent, c *past.Columns) []b
 	return runs
 }
 
-func (s *sieve) keep(key sumKey, speeds []reading.Speed, stopped int, unjudged reading.Unjudged) {
+func (s *sieve) at(key sumKey) *keptSpeeds {
 	k := s.kept[key]
 	if k == nil {
 		if k = new(keptSpeeds); len(s.spare) > 0 {
@@ -206,6 +207,11 @@ func (s *sieve) keep(key sumKey, speeds []reading.Speed, stopped int, unjudged r
 		}
 		s.kept[key] = k
 	}
+	return k
+}
+
+func (s *sieve) keep(key sumKey, speeds []reading.Speed, stopped int, unjudged reading.Unjudged) {
+	k := s.at(key)
 	k.speeds, k.stopped, s.size = append(k.speeds, speeds...), k.stopped+stopped, s.size+len(speeds)
 	k.unjudged.Add(unjudged)
 	k.cohorts.Add(&s.cohorts.cohorts)
@@ -225,7 +231,7 @@ func (t *Tally[B]) empty(s *sieve) {
 		g.builder.AddUnsorted(k.speeds)
 		g.builder.AddStopped(k.stopped)
 		if p := g.round(q.Epsilon, q.Filter.Weight).With(k.unjudged, &k.cohorts); p.Size() > 0 {
-			t.sum(int(key.query), key.bin).Add(Sum{Panes: []sketch.Pane{p}})
+			t.sum(int(key.query), key.bin).Add(Sum{Panes: []sketch.Pane{p}, CloseCalls: k.closeCalls})
 		}
 		if *k = (keptSpeeds{speeds: k.speeds[:0]}); len(s.spare) < mostSpare {
 			s.spare = append(s.spare, k)

@@ -312,7 +312,7 @@ class Client:
 
     def ask_period(
         self,
-        area: Area,
+        area: Area | None,
         start: Time,
         end: Time | None = None,
         *,
@@ -323,16 +323,19 @@ class Client:
         unit: Unit = "kmh",
         partial: bool = False,
         progress: Callable[[float], object] | None = None,
+        network: str | None = None,
+        segments: Sequence[str] | None = None,
+        search: str | None = None,
         **measures: Unpack[Measures],
     ) -> pd.DataFrame:
-        """Is `history` for any area, from the cluster's archive.
+        """Is `history` for any area, from the cluster's archive. With None for the area, it is about some `segments` of a `network`, or those that a `search` finds.
 
         While it takes long, it calls `progress` about once a second with the share that is done. An interrupt cancels the work.
         """
         tz = self._zone(tz)
         body = _given({
-            **_DEFAULTS, "window_s": None, **measures, "area": geometry_of(area),
-            "days": days, "hours": hours, "tz": tz, "partial": partial,
+            **_DEFAULTS, "window_s": None, **measures, "area": None if area is None else geometry_of(area),
+            "network": network, "segments": segments, "search": search, "days": days, "hours": hours, "tz": tz, "partial": partial,
         })
         spans = self._spans(start, end, step, tz)
         answers: list[dict[str, Any]] = []

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/gateway/export"
+	"github.com/gridline/gridline/internal/kafka"
+)
+
+// toKafka is the export into a topic, which always goes on where that ends.
+func (c *exportCommand) toKafka(ctx context.Context) error {
+	connection, err := c.Broker.options()
+	if err != nil {
+		return err
+	}
+	sink, err := kafka.NewSink(c.Brokers, c.Topic, connection)
+	if err != nil {
+		return err
+	}
+	defer sink.Close()
+	created, err := c.followed(ctx)
+	if err != nil {
+		return err
+	}
+	done := showWaiting("Reading where the topic ends")
+	latest, since, err := sink.Latest(ctx, created)
+	if done(); err != nil {
+		return fmt.Errorf("--topic %s: %w", c.Topic, err)
+	}
+	if !since.IsZero() {
+		c.After, c.dueAfterMS = flags.Moment{}, since.Add(-answeredWithin).UnixMilli()
+	}
+	progress, written := export.ProgressAfter(slices.Collect(maps.Values(latest))), 0
+	err = c.each(ctx, progress.LastEndMS, func(answers []api.Answer) error {
+		const patience = 10 * time.Second
+		defer time.AfterFunc(patience, func() { fmt.Fprintln(os.Stderr, "Kafka has taken no answer for 10 s. Waiting for it.") }).Stop()
+		answers = progress.Rest(answers)
+		if err := sink.Write(ctx, answers); err != nil {
+			return fmt.Errorf("--topic %s: %w", c.Topic, err)
+		}
+		written += len(answers)
+		return nil
+	})
+	if err != nil && ctx.Err() == nil {
+		return err
+	}
+	return c.say(map[string]any{"topic": c.Topic, "answers": written}, "Wrote %d answers to the topic %s.", written, c.Topic)
+}
+
+// followed returns when each of the queries was made of which the stream will have answers.
+func (s *streamFlags) followed(ctx context.Context) (createdMS map[string]int64, _ error) {
+	apiClient, err := s.ProvideClient()
+	if err != nil {
+		return nil, err
+	}
+	defer apiClient.Close()
+	all, err := apiClient.Queries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	labelled := all
+	if s.Selector != "" {
+		list, err := apiClient.FindQueries(ctx, client.Search{Selector: string(s.Selector)})
+		if labelled = list.Queries; err != nil {
+			return nil, err
+		}
+	}
+	named := func(q api.Registered) bool { return len(s.IDs) == 0 || slices.Contains(s.IDs, q.ID) }
+	onlySegments := len(s.IDs) == 0 && (len(s.Segment) > 0 || s.Search != "" || s.Box != nil)
+	createdMS = map[string]int64{}
+	for _, q := range labelled {
+		if q.Network == "" && named(q) && !onlySegments {
+			createdMS[q.ID] = q.CreatedMS
+		}
+	}
+	for _, q := range all {
+		if q.Network == "" || !named(q) {
+			continue
+		}
+		some, err := apiClient.FindPlaces(ctx, client.Search{Queries: []string{q.ID}, Selector: string(s.Selector), Segments: s.Segment, Text: s.Search, BBox: s.Box.degrees(), Limit: 1})
+		if err != nil || len(some.Queries) > 0 { // If in doubt, it is looked for.
+			createdMS[q.ID] = q.CreatedMS
+		}
+	}
+	return createdMS, nil
+}

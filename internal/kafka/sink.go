@@ -1,0 +1,195 @@
+package kafka
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/gridline/gridline/api"
+)
+
+// A Sink writes answers to a topic, as the API's JSON. A message's key is its query's id, and for a segment also a tab and its id.
+// All of a query's messages go to one partition, in order. The topic is the sink's only state: see Latest, and journal/office-tools.md.
+type Sink struct {
+	topic    string
+	options  []kgo.Opt
+	producer *kgo.Client
+}
+
+// NewSink does not connect yet.
+func NewSink(brokers []string, topic string, connection []kgo.Opt) (*Sink, error) {
+	s := &Sink{topic: topic, options: slices.Clip(append(slices.Clone(connection), kgo.SeedBrokers(brokers...)))}
+	byQuery := func(key []byte, partitions int) int { return int(crc32.ChecksumIEEE(queryOf(key))) % partitions }
+	var err error
+	s.producer, err = kgo.NewClient(append(s.options, kgo.DefaultProduceTopic(topic), kgo.RecordPartitioner(kgo.StickyKeyPartitioner(byQuery)))...)
+	return s, err
+}
+
+func queryOf(key []byte) []byte {
+	query, _, _ := bytes.Cut(key, []byte("\t"))
+	return query
+}
+
+// Close gives up what has not been written.
+func (s *Sink) Close() { s.producer.Close() }
+
+// Write returns once all replicas that are in step have the answers. It waits for as long as the brokers are down.
+// After an error the topic has each query's answers up to some point, and none beyond it.
+func (s *Sink) Write(ctx context.Context, answers []api.Answer) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	for i := 0; i < len(answers) && ctx.Err() == nil; i++ {
+		a := &answers[i]
+		key := []byte(a.Query)
+		if a.Segment != "" {
+			key = append(append(key, '\t'), a.Segment...)
+		}
+		value, err := json.Marshal(a)
+		if err != nil {
+			return err
+		}
+		s.producer.Produce(ctx, &kgo.Record{Key: key, Value: value}, func(_ *kgo.Record, err error) {
+			if err != nil {
+				cancel(err)
+			}
+		})
+	}
+	_ = s.producer.Flush(ctx) // which fails only with the context
+	return context.Cause(ctx)
+}
+
+// Latest returns the topic's last answer of each of some queries, which are given with their times of creation in Unix milliseconds.
+// It may return others' too. It also returns a time since which the topic has no answer of the remaining ones, which is zero if it is empty.
+//
+// It reads each partition backwards, in ever longer parts, until each query is found or is newer than what is left.
+func (s *Sink) Latest(ctx context.Context, createdMS map[string]int64) (latest map[string]api.Answer, since time.Time, _ error) {
+	const firstPart, clockError = 1000, time.Minute
+	starts, err := s.offsetsAt(ctx, earliest)
+	if err != nil {
+		return nil, since, err
+	}
+	ends, err := s.offsetsAt(ctx, latestOffset)
+	latest = map[string]api.Answer{}
+	for length := int64(firstPart); err == nil; length *= 2 {
+		maps.DeleteFunc(ends, func(partition int32, end int64) bool { return end <= starts[partition] })
+		if len(ends) == 0 {
+			break
+		}
+		from := map[int32]int64{}
+		for partition, end := range ends {
+			from[partition] = max(starts[partition], end-length)
+		}
+		var oldest map[int32]time.Time
+		oldest, err = s.readPart(ctx, from, ends, latest)
+		needed := time.Now().Add(clockError)
+		for id, ms := range createdMS {
+			if _, found := latest[id]; !found {
+				needed = slices.MinFunc([]time.Time{needed, time.UnixMilli(ms).Add(-clockError)}, time.Time.Compare)
+			}
+		}
+		ends = from
+		for partition, at := range oldest {
+			if since.IsZero() || at.Before(since) {
+				since = at
+			}
+			if at.Before(needed) {
+				delete(ends, partition)
+			}
+		}
+	}
+	return latest, since, err
+}
+
+// readPart notes the answers between some offsets that are later than those known. It returns the time of each partition's first message there.
+func (s *Sink) readPart(ctx context.Context, from, to map[int32]int64, latest map[string]api.Answer) (oldest map[int32]time.Time, _ error) {
+	const patience = 30 * time.Second
+	unread := map[int32]kgo.Offset{}
+	for partition, offset := range from {
+		unread[partition] = kgo.NewOffset().At(offset)
+	}
+	consumer, err := kgo.NewClient(append(s.options, kgo.KeepControlRecords(), kgo.FetchMaxWait(100*time.Millisecond), kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{s.topic: maps.Clone(unread)}))...)
+	if err != nil {
+		return nil, err
+	}
+	defer consumer.Close()
+	type place struct {
+		query     string
+		partition int32
+	}
+	oldest, last := map[int32]time.Time{}, map[place][]byte{}
+	for len(unread) > 0 {
+		poll, cancel := context.WithTimeout(ctx, patience)
+		fetches := consumer.PollFetches(poll)
+		if cancel(); fetches.Err() != nil {
+			return nil, fmt.Errorf("reading where it ends: %w", fetches.Err())
+		}
+		for r := range fetches.RecordsAll() {
+			if _, seen := oldest[r.Partition]; !seen {
+				oldest[r.Partition] = r.Timestamp
+			}
+			if r.Offset < to[r.Partition] {
+				last[place{string(queryOf(r.Key)), r.Partition}] = r.Value
+			}
+			if r.Offset+1 >= to[r.Partition] {
+				delete(unread, r.Partition)
+				consumer.PauseFetchPartitions(map[string][]int32{s.topic: {r.Partition}})
+			}
+		}
+	}
+	for at, value := range last {
+		var a api.Answer
+		if json.Unmarshal(value, &a) == nil && a.Query == at.query && isLater(&a, new(latest[a.Query])) { // Anything else is another program's.
+			latest[a.Query] = a
+		}
+	}
+	return oldest, nil
+}
+
+func isLater(a, than *api.Answer) bool {
+	none := new(int)
+	return cmp.Or(cmp.Compare(a.EndMS, than.EndMS), cmp.Compare(*cmp.Or(than.RowsLeft, none), *cmp.Or(a.RowsLeft, none))) > 0
+}
+
+// What Kafka takes in place of a time.
+const earliest, latestOffset = -2, -1
+
+// offsetsAt returns that of each partition.
+func (s *Sink) offsetsAt(ctx context.Context, when int64) (map[int32]int64, error) {
+	describe := kmsg.NewPtrMetadataRequest()
+	describe.Topics = []kmsg.MetadataRequestTopic{{Topic: &s.topic}}
+	described, err := describe.RequestWith(ctx, s.producer)
+	if err == nil {
+		err = kerr.ErrorForCode(described.Topics[0].ErrorCode)
+	}
+	if errors.Is(err, kerr.UnknownTopicOrPartition) {
+		return nil, errors.New("the brokers have no such topic: create it first")
+	} else if err != nil {
+		return nil, err
+	}
+	request := kmsg.NewPtrListOffsetsRequest()
+	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: s.topic}}
+	for _, p := range described.Topics[0].Partitions {
+		asked := kmsg.NewListOffsetsRequestTopicPartition()
+		asked.Partition, asked.Timestamp = p.Partition, when
+		request.Topics[0].Partitions = append(request.Topics[0].Partitions, asked)
+	}
+	reply, err := request.RequestWith(ctx, s.producer)
+	offsets := map[int32]int64{}
+	for i := 0; err == nil && i < len(reply.Topics); i++ {
+		for _, p := range reply.Topics[i].Partitions {
+			offsets[p.Partition], err = p.Offset, cmp.Or(err, kerr.ErrorForCode(p.ErrorCode))
+		}
+	}
+	return offsets, err
+}
