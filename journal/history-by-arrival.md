@@ -83,3 +83,9 @@ The first version looked up each row's bin by a call, and took 22 to 24 ms for t
 Runs with history had had no late senders, because three seeds failed with them. Both causes were in the checks. A changed query that waits takes over the windows that are still waiting, so its first window may lie
 that far before the change, and the old query owes only the windows before that one. The checks now say so, and two runs in three have late senders.
 No random seed had caught a planted loss of a deleted query's additions, since mergers mostly write those before they hear of the deletion. A directed run deletes the query while all mergers are down.
+
+## After a long stop
+
+After a stop of 4 h with a `late_s` of six hours, history was still `incomplete` three minutes after the restart. We first suspected the number of rows, which are nearly all empty.
+The cause was the pace. A remake took 300 s of arrivals, and the next began only after the next check, which is at least 3 s later. Its queries were also taken a few at a time, as if each row were full.
+A remake now takes up to an hour of seconds in which no group has a frame, and counts their rows as empty. With a stop and a `late_s` of an hour, in simulated time, a bin from before the stop is final within 8 s. It had taken 30 to 45.

@@ -57,7 +57,7 @@ type touch struct {
 }
 
 const (
-	// remakeSpan is the most seconds of one remake, unless a bin is longer.
+	// remakeSpan is the most seconds of one remake, unless a bin is longer, or no group has a frame of them.
 	remakeSpan = 300
 	// These bound a remake's memory.
 	homesAtOnce, blockRows = 4, 1 << 20
@@ -129,10 +129,15 @@ func (r *Recorder) remakeNextPiece(l *lane) {
 		return
 	}
 	m := &remake{lane: l, from: rest.from, to: rest.to, gaps: rest.gaps, awaited: rest.awaited}
+	inStop := r.View.EndOfStop(m.from) >= m.to
 	for bytes := 0; len(rest.queries) > 0 && bytes <= r.RemakeBytes/3*2; rest.queries, rest.wanted = rest.queries[1:], rest.wanted[1:] {
 		if q, own := r.find(rest.queries[0].Key); q != nil && own == l {
 			m.queries, m.wanted = append(m.queries, q), append(m.wanted, rest.wanted[0])
-			size := len(rest.wanted[0]) * history.BytesOfBin(history.MostSpeeds(q.Epsilon))
+			speeds := history.MostSpeeds(q.Epsilon)
+			if inStop {
+				speeds = 0
+			}
+			size := len(rest.wanted[0]) * history.BytesOfBin(speeds)
 			if q.Compiled == nil {
 				size += r.departed[q.Key].bytes
 			} else if l.isSlow {
@@ -171,7 +176,8 @@ func (r *Recorder) nextRemake(l *lane, wanted iter.Seq2[*query.State, history.Ro
 			r.backlog.rounds++
 		}
 	}
-	end := min(m.from+max(1, remakeSpan/r.bin)*r.bin, past.HourOf(m.from)+past.Hour)
+	end := max(m.from+max(1, remakeSpan/r.bin)*r.bin, r.View.EndOfStop(m.from)/r.bin*r.bin)
+	end = min(end, past.HourOf(m.from)+past.Hour)
 	for q, row := range wanted {
 		if row.Arrival < m.from || row.Arrival >= end {
 			continue
