@@ -2,15 +2,19 @@ package history
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"log/slog"
 	"os"
 	"path"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history/networkfiles"
+	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
@@ -126,6 +130,24 @@ func TestTheBinsOfSegmentsExpireOnlyAsLaterOnesAreObserved(t *testing.T) {
 		err := h.Compact(t.Context(), now, now.AddDate(0, 0, -1))
 		if days, _ := h.Days(t.Context()); err != nil || len(days) != wantDays {
 			t.Errorf("with %v unobserved, %d days are left, not %d (%v)", unobserved, len(days), wantDays, err)
+		}
+	}
+}
+
+func TestAMapGoesOnlyWhenItIsOldAndNeitherTheViewNorAnyClustersBinHasIt(t *testing.T) {
+	h, ctx := &History{Store: store.Folder(t.TempDir()), Cluster: "c"}, t.Context()
+	err := (&History{Store: h.Store, Cluster: "other"}).WriteSegments(ctx, sampleSegments(t, sampleStart, 0))
+	for _, name := range []string{"v/map.cbor.zst", "in-view/map.cbor.zst", "unused/map.cbor.zst", "../notes.txt"} {
+		err = errors.Join(err, h.Store.Write(ctx, path.Join(networkfiles.Folder, name), []byte("x")))
+	}
+	soon := time.Now().Add(time.Hour)
+	for _, step := range []struct {
+		before time.Time
+		left   []string
+	}{{soon.AddDate(0, 0, -1), []string{"in-view", "unused", "v"}}, {soon, []string{"in-view", "v"}}} {
+		err = errors.Join(err, h.ExpireMaps(ctx, []string{"in-view"}, step.before))
+		if left, _ := networkfiles.StoredBefore(ctx, h.Store, soon); err != nil || !slices.Equal(left, step.left) {
+			t.Errorf("%v are left, not %v (%v)", left, step.left, err)
 		}
 	}
 }

@@ -60,6 +60,13 @@ func (t *binsTask) plan(now node.Now) work {
 		kept.TendFrom = reading.Second(began.AddDate(0, 0, -1).Unix())
 	}
 	standing, expired := t.Gateway.Standing(false), began.AddDate(0, 0, -v.City.HistoryDays)
+	var maps []string
+	for _, n := range v.Networks {
+		for _, version := range n.Versions {
+			maps = append(maps, version.Version)
+		}
+	}
+	own := t.Folder(v.Cluster.ID)
 	return func(ctx context.Context) (time.Duration, error) {
 		kept.Standing = keysOf(standing)
 		var err error
@@ -67,6 +74,9 @@ func (t *binsTask) plan(now node.Now) work {
 			err = t.define(ctx, kept, revision)
 		}
 		err = errors.Join(err, kept.Compact(ctx, began.Add(-t.pace.Settle), expired))
+		if allDays {
+			err = errors.Join(err, own.ExpireMaps(ctx, maps, expired))
+		}
 		compacted := began
 		_ = t.Env.Locked(func(now node.Now) error {
 			compacted = t.timeAt(now)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"path"
 	"slices"
 
 	"github.com/gridline/gridline/internal/history/store"
@@ -34,7 +33,7 @@ func (c Copies) Keep(ctx context.Context, versions []string) error {
 	entries, err := c.Own.List(ctx, Folder)
 	for _, e := range entries {
 		if !slices.Contains(versions, e.Name) {
-			err = errors.Join(err, c.Own.Remove(ctx, path.Join(Folder, e.Name, fileName)))
+			err = errors.Join(err, Remove(ctx, c.Own, e.Name))
 		}
 	}
 	for _, version := range versions {

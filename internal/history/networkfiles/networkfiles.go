@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/roads"
@@ -44,6 +45,23 @@ func Read(ctx context.Context, s store.Store, version string) (m *roads.Map, _ e
 		return nil, fmt.Errorf("the map %s in the store of history: %w", nameOf(version), err)
 	}
 	return m, nil
+}
+
+// StoredBefore returns, in order, the versions whose maps were last written before a time.
+func StoredBefore(ctx context.Context, s store.Store, before time.Time) (versions []string, _ error) {
+	folders, err := store.ListFolders(ctx, s, Folder, "0", "z")
+	for version, entries := range folders {
+		if slices.ContainsFunc(entries, func(e store.Entry) bool { return e.Name == fileName && e.Modified.Before(before) }) {
+			versions = append(versions, version)
+		}
+	}
+	slices.Sort(versions)
+	return versions, err
+}
+
+// Remove removes a version's map.
+func Remove(ctx context.Context, s store.Store, version string) error {
+	return s.Remove(ctx, nameOf(version))
 }
 
 func readFile(ctx context.Context, s store.Store, version string) ([]byte, error) {

@@ -16,6 +16,10 @@ const (
 	jobRowBytes   = 600 << 10 // of blocks that it matches
 	jobPieceBytes = 1 << 20   // of sources that it sums
 	bytesPerPiece = 4 << 10   // what a piece costs by itself, in those
+
+	jobTime = 10 * time.Millisecond
+	// The main loop starts the jobs. When other queries keep it busy, each is longer by up to this factor, or the free cores would stand idle.
+	mostStretch = 20
 )
 
 // A task sums some sources, a few pieces in each job.
@@ -42,19 +46,35 @@ func (k *task) piece(after int) int {
 func (k *task) waits() bool { return k != nil && k.next < k.pieces }
 
 // startJobs gives the free cores to the most pressing work.
-func (t *Territory) startJobs() {
+func (t *Territory) startJobs(now node.Now) {
 	most := (t.Workers + 1) / 2
 	if slices.ContainsFunc(t.queries, func(q *query) bool { return q.answering != nil || q.awaited }) {
 		most = max(most, t.Workers-1)
 	}
-	for t.jobs < most && (t.startTask(dueTask) ||
-		t.startCount(&t.uncounted[liveLane]) ||
-		t.startTask(func(_ *query, s *series) *task { return s.summing }) ||
-		t.startTask(func(_ *query, s *series) *task { return s.rounding }) ||
-		t.startTask(func(q *query, _ *series) *task { return q.binning }) ||
-		t.startCount(&t.uncounted[pastLane])) {
-		t.jobs++
+	for started := true; started && t.jobs < most; {
+		started = t.startTask(now, dueTask) ||
+			t.startCount(now, &t.uncounted[liveLane]) ||
+			t.startTask(now, func(_ *query, s *series) *task { return s.summing }) ||
+			t.startTask(now, func(_ *query, s *series) *task { return s.rounding }) ||
+			t.startTask(now, func(q *query, _ *series) *task { return q.binning }) ||
+			t.startCount(now, &t.uncounted[pastLane])
 	}
+}
+
+// startJob runs some work, and notes how long its result then waits for the main loop.
+func (t *Territory) startJob(began node.Now, work func(), then func(node.Now)) {
+	var took time.Duration
+	wall := t.Clocks.Wall
+	t.jobs++
+	t.Env.Background(func() {
+		before := wall.Now()
+		work()
+		took = wall.Now() - before
+	}, func(now node.Now) {
+		t.jobs--
+		t.stretch = min(max(int((now.Mono-began.Mono-took)/jobTime), 0), mostStretch)
+		then(now)
+	})
 }
 
 // dueTask returns what a window that is due waits for, besides its last readings.
@@ -66,7 +86,7 @@ func dueTask(q *query, s *series) *task {
 }
 
 // startTask starts a job of the smallest task of a kind, so that a large query does not hold up the others.
-func (t *Territory) startTask(of func(*query, *series) *task) bool {
+func (t *Territory) startTask(now node.Now, of func(*query, *series) *task) bool {
 	var k *task
 	for _, q := range t.queries {
 		for _, s := range q.series {
@@ -79,7 +99,8 @@ func (t *Territory) startTask(of func(*query, *series) *task) bool {
 		return false
 	}
 	first := k.next
-	for bytes := 0; k.next < k.pieces && bytes < jobPieceBytes; k.next++ {
+	share := (k.pieces + t.Workers - 1) / t.Workers
+	for bytes := 0; k.next < k.pieces && (bytes < jobPieceBytes || bytes < jobPieceBytes*(1+t.stretch) && k.next < first+share); k.next++ {
 		bytes += bytesPerPiece
 		for i := range k.sources {
 			bytes += k.sources[i].PieceSize(k.piece(k.next))
@@ -87,7 +108,7 @@ func (t *Territory) startTask(of func(*query, *series) *task) bool {
 	}
 	end, clocks := k.next, t.Clocks
 	var took time.Duration
-	t.Env.Background(func() {
+	t.startJob(now, func() {
 		clock, summer := clocks.Stopwatch(), keyed.NewSummer()
 		defer summer.Release()
 		began := clock.Now()
@@ -96,7 +117,6 @@ func (t *Territory) startTask(of func(*query, *series) *task) bool {
 		}
 		took = clock.Now() - began
 	}, func(now node.Now) {
-		t.jobs--
 		if k.series.ended {
 			return
 		}
@@ -113,9 +133,9 @@ func (t *Territory) startTask(of func(*query, *series) *task) bool {
 }
 
 // startCount starts a job that matches some blocks, once for all the series of a region.
-func (t *Territory) startCount(queue *[]*arrival) bool {
+func (t *Territory) startCount(now node.Now, queue *[]*arrival) bool {
 	n := 0
-	for bytes := 0; n < len(*queue) && bytes < jobRowBytes; n++ {
+	for bytes := 0; n < len(*queue) && bytes < jobRowBytes*(1+t.stretch); n++ {
 		bytes += (*queue)[n].bytes + bytesPerPiece
 	}
 	if n == 0 {
@@ -134,7 +154,7 @@ func (t *Territory) startCount(queue *[]*arrival) bool {
 	}
 	c, masks := t.View.City, t.masks
 	lacking, lots := make([][]*read, n), make([][]*tally.Lot, len(all))
-	t.Env.Background(func() {
+	t.startJob(now, func() {
 		for i, a := range arrivals {
 			lacking[i] = a.count(c, masks, counters)
 		}
@@ -142,7 +162,6 @@ func (t *Territory) startCount(queue *[]*arrival) bool {
 			lots[i] = counters[s].Lots()
 		}
 	}, func(now node.Now) {
-		t.jobs--
 		for i, a := range arrivals {
 			t.counted(now, a, lacking[i])
 		}

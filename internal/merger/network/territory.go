@@ -70,6 +70,7 @@ type Territory struct {
 	uncounted      [pastLane + 1][]*arrival // new seconds, and all others
 	uncountedBytes int
 	jobs           int // under way
+	stretch        int // by how many times its usual length a job is made longer
 
 	recording
 }
@@ -140,7 +141,7 @@ func (t *Territory) Advance(now node.Now, newest reading.Second, redundant bool)
 	}
 	t.useStore()
 	t.openNewSeconds()
-	t.startJobs()
+	t.startJobs(now)
 	return t.startReads(now) || more
 }
 
