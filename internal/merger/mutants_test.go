@@ -45,7 +45,7 @@ var plantedBugs = []plantedBug{
 	plant("the-oldest-age-never-leaves", longLate, "merger/query", "step.Leaving = o.region(o.oldest, oldest, 0, o.cutoff, arrivals.Final)", "step.Leaving = o.region(o.oldest, oldest, 0, o.cutoff-1, arrivals.Final)"),
 	plant("a-waiting-second-does-not-enter", anyLate, "merger/query", "step.Newest[0] = o.region(max(oldest, end), end+1, 0, o.cutoff, arrivals.Final)", "step.Newest[0] = arrivals.Region{}"),
 	plant("a-bin-does-not-wait-for-open-readings", anyLate, "merger/query", "func (q *State) isBinned(b *Bin) bool {", "return true"),
-	plant("old-readings-miss-their-bins", longLate, "merger/build", "j.old = b.Store.Old(j.OldFrom, j.OldTo, j.patches)", "j.old = nil"),
+	plant("old-readings-miss-their-bins", longLate, "merger/build", "j.old = b.Store.Old(j.OldFrom, j.OldTo, j.patches)", "j.old = b.Store.Old(0, 0, nil)"),
 }
 
 func bugsOf(planted []plantedBug) (bugs []mutants.Bug) {

@@ -142,15 +142,21 @@ func (s *Store) hasAny(q *pane.Query, outline *pane.Outline, r Region) bool {
 	return !empty && s.Count(q, outline, r).Count > 0
 }
 
-// Old returns the readings that are not young of a range of seconds of arrival, in some patches.
-func (s *Store) Old(from, to reading.Second, patches []pane.Patch) (old []pane.Delayed) {
-	for arrival := from; arrival < to; arrival++ {
-		a := s.seconds[arrival-s.first]
-		for i := 0; i < len(patches) && a.patches != nil; i++ {
-			if shares := a.patches[patches[i]].old; len(shares) > 0 {
-				old = append(old, pane.Delayed{Arrival: arrival, Shares: shares})
-			}
+// Old returns a function that lists the readings that are not young of a range of seconds of arrival, in some patches. Any goroutine may call that.
+func (s *Store) Old(from, to reading.Second, patches []pane.Patch) func() []pane.Delayed {
+	byArrival := make([][]*pane.Old, to-from)
+	for i := range byArrival {
+		a := s.at(from + reading.Second(i))
+		for j := 0; j < len(patches) && a.patches != nil; j++ {
+			byArrival[i] = append(byArrival[i], a.patches[patches[j]].old...)
 		}
 	}
-	return old
+	return func() (all []pane.Delayed) {
+		for i, some := range byArrival {
+			for _, old := range some {
+				all = append(all, pane.Delayed{Arrival: from + reading.Second(i), Shares: old.Shares()})
+			}
+		}
+		return all
+	}
 }

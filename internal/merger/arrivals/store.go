@@ -66,7 +66,7 @@ type second struct {
 // A patch is the readings of one pane.Patch in one second.
 type patch struct {
 	young []*pane.Young
-	old   []frame.Share
+	old   []*pane.Old
 	guess *guess
 }
 
@@ -186,8 +186,8 @@ func (s *Store) survey(a *second) {
 			a.youngest, a.oldest = min(cmp.Or(a.youngest, youngest), youngest), max(a.oldest, oldest)
 			a.bytes += y.Size()
 		}
-		for j := range p.old {
-			a.bytes += int(unsafe.Sizeof(p.old[j])) + p.old[j].Size()
+		for _, old := range p.old {
+			a.bytes += old.Size()
 		}
 	}
 	s.bytes += a.bytes
@@ -269,10 +269,8 @@ func (p *patch) add(t *pane.Tiling, shares []*frame.Share) {
 	if young != nil {
 		p.young = append(p.young, young)
 	}
-	if p.old == nil {
-		p.old = old
-	} else {
-		p.old = slices.Concat(p.old, old) // A job may be reading the list.
+	if old != nil {
+		p.old = append(p.old, old)
 	}
 }
 

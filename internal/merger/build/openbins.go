@@ -36,7 +36,7 @@ type binJob struct {
 	patches    []pane.Patch
 	attributes bool
 	young      []youngOfBin
-	old        []pane.Delayed
+	old        func() []pane.Delayed
 }
 
 // youngOfBin is the young readings of one bin.
@@ -113,15 +113,16 @@ func (b *Binner) run(j *binJob) {
 		b.pile.Load(b.Tiling, j.patches, func(list []pane.Slice, p pane.Patch) []pane.Slice { return append(list, bin.slices[p]...) }, j.attributes, workers)
 		countPile(bin.start)
 	}
-	starts, readings := j.binsOfOld(b.BinLength)
+	old := j.old()
+	starts, readings := j.binsOfOld(old, b.BinLength)
 	switch {
 	case readings > mostFiledOld:
 		for _, start := range starts {
-			b.pile.LoadShares(b.Tiling, j.old, start, start+b.BinLength)
+			b.pile.LoadShares(b.Tiling, old, start, start+b.BinLength)
 			countPile(start)
 		}
 	case readings > 0:
-		b.pile.LoadShares(b.Tiling, j.old, 0, j.To)
+		b.pile.LoadShares(b.Tiling, old, 0, j.To)
 		b.each(j, workers, func(q *query.State, _ *pane.Counter, box *timebox.Box, panes sketch.Aged) sketch.Aged {
 			return append(panes, b.pile.File(q.Compiled, pane.ByBin(last, b.BinLength), box)...)
 		})
@@ -129,9 +130,9 @@ func (b *Binner) run(j *binJob) {
 }
 
 // binsOfOld returns the starts of the bins that the old readings are of, and the number of those.
-func (j *binJob) binsOfOld(length reading.Second) (starts []reading.Second, readings int) {
+func (j *binJob) binsOfOld(old []pane.Delayed, length reading.Second) (starts []reading.Second, readings int) {
 	var seen [math.MaxUint16 + 1]bool // by age at the job's end
-	for _, d := range j.old {
+	for _, d := range old {
 		for i := range d.Shares {
 			readings += len(d.Shares[i].Ages)
 			for _, age := range d.Shares[i].Ages {

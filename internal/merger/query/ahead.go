@@ -43,6 +43,9 @@ func (q *State) FileAhead(s reading.Second, panes sketch.Aged) {
 	p := q.Local()
 	q.unfileAhead()
 	q.settlePutOff()
+	if len(q.bins.arrived) >= 2*binEvery { // or else an answer would wait for that
+		q.binArrived()
+	}
 	if len(panes) == 0 || !q.Answers() || !q.Slide() || q.step > 1 || s < q.Start() || s >= q.cutoff() || !p.Coverage.At(s).Unknown {
 		return
 	}

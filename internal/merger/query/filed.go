@@ -7,6 +7,7 @@ import (
 	"sort"
 	"unsafe"
 
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -33,7 +34,8 @@ type filedSecond struct {
 	settled sketch.Pane // unless it is empty, it has all the young ones
 	panes   sketch.Aged // the others, with their ages rounded down to steps
 	shed    *observation.Facts
-	mixed   bool // one of those has open readings of several ages
+	sample  answer.Sample // of all the panes; zero until findStop has needed it, and after a change
+	mixed   bool          // one of those has open readings of several ages
 }
 
 // delayed is a part's delayed readings.
@@ -272,7 +274,7 @@ func (d *delayed) prefetch(a Arrived) {
 
 func (q *State) putFiled(d *delayed, f *filedSecond, age reading.Second, more sketch.Pane) {
 	d.bytes -= cap(f.panes)
-	f.panes = f.panes.Append(age, more)
+	f.panes, f.sample = f.panes.Append(age, more), answer.Sample{}
 	d.bytes += cap(f.panes)
 	if q.isSummed(f.second) {
 		q.sum.Add(more)
@@ -350,7 +352,7 @@ func (q *State) removeFiled(d *delayed, f *filedSecond, goes func(age reading.Se
 		}
 	}
 	d.bytes += cap(kept) - cap(f.panes)
-	f.panes = kept
+	f.panes, f.sample = kept, answer.Sample{}
 }
 
 // counted yields all that a window counts of a range of its seconds: each part's punctual readings, and its delayed ones.

@@ -321,7 +321,7 @@ func (q *State) CheckSparse(least int) {
 		return
 	}
 	count := o.store.Count(q.Compiled, o.outline, o.region(0, arrival, arrival, arrival+1, arrivals.Final)).Count
-	for _, p := range q.Compiled.File(nil, o.store.Tiling, o.store.Old(arrival, arrival+1, o.outline.Patches), pane.ByBin(arrival, q.binLength)).All {
+	for _, p := range q.Compiled.File(nil, o.store.Tiling, o.store.Old(arrival, arrival+1, o.outline.Patches)(), pane.ByBin(arrival, q.binLength)).All {
 		count += p.Count()
 	}
 	o.sparse, o.checkAt = count < uint64(least), o.cutoff+checkEvery

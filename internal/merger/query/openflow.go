@@ -12,8 +12,10 @@ import (
 type openExtent struct {
 	wanted      bool           // the last answer needed it, so it is found ahead of the next
 	cutoff      reading.Second // the window's; 0 if nothing is known
+	wantsLast   bool           // likewise, since no later second had other readings
 	first, last reading.Second // no earlier second than the first has any, even if none has
-	newest      sketch.Totals  // of the last; zero if there is none
+	hasAny      bool
+	newest      sketch.Totals // of the last; zero if there is none, or that has not been looked for
 	entered     enteredSecond
 }
 
@@ -49,19 +51,18 @@ func (q *State) openTotals(s reading.Second) sketch.Totals {
 func (q *State) findExtent() *openExtent {
 	o := q.open
 	x := &o.extent
-	if x.cutoff == q.cutoff() {
-		return x
-	}
 	from, to := q.openRange()
-	hasAny := func(r arrivals.Region) bool { return o.store.HasAny(q.Compiled, o.outline, r) }
-	if from < x.first && x.cutoff != 0 && !hasAny(o.region(from, x.first, x.cutoff, q.cutoff(), arrivals.Final)) { // so that a gap is searched only once
-		from = x.first
+	if x.cutoff != q.cutoff() {
+		hasAny := func(r arrivals.Region) bool { return o.store.HasAny(q.Compiled, o.outline, r) }
+		if from < x.first && x.cutoff != 0 && !hasAny(o.region(from, x.first, x.cutoff, q.cutoff(), arrivals.Final)) { // so that a gap is searched only once
+			from = x.first
+		}
+		for from < to && !hasAny(q.openOf(from)) {
+			from++
+		}
+		x.cutoff, x.first, x.hasAny, x.newest = q.cutoff(), from, from < to, sketch.Totals{}
 	}
-	for from < to && !hasAny(q.openOf(from)) {
-		from++
-	}
-	x.cutoff, x.first, x.newest = q.cutoff(), from, sketch.Totals{}
-	for s := to - 1; s >= from && x.newest.Count == 0; s-- {
+	for s := to - 1; s >= x.first && x.wantsLast && x.newest.Count == 0; s-- {
 		x.last, x.newest = s, q.openTotals(s)
 	}
 	return x
@@ -73,15 +74,12 @@ func (q *State) withOpen(first, last reading.Second) (_, _ reading.Second, newes
 	if q.open == nil {
 		return first, last, newest
 	}
-	q.open.extent.wanted = from < to && (from < first || last < to)
-	if !q.open.extent.wanted {
+	x := &q.open.extent
+	x.wanted, x.wantsLast = from < to && (from < first || last < to), last < to
+	if !x.wanted || !q.findExtent().hasAny {
 		return first, last, newest
 	}
-	x := q.findExtent()
-	if x.newest.Count == 0 {
-		return first, last, newest
-	}
-	if x.last >= last {
+	if x.newest.Count > 0 && x.last >= last {
 		last, newest = x.last, x.newest
 	}
 	return min(first, x.first), last, newest

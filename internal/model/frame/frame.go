@@ -328,8 +328,8 @@ func openSome(b []byte, buffer *shareBuffer, cells Spans) (_ Frame, trailer []by
 		return Frame{}, nil, errTruncated
 	}
 	columns := rows[rowSize*(shares+transfers):]
-	if *buffer == nil || cap(*buffer) < shares {
-		*buffer = make(shareBuffer, shares+cap(*buffer)/8) // One that is used again gets room for a fuller frame.
+	if room := min(shares, 2*cells.Len()); *buffer == nil || cap(*buffer) < room {
+		*buffer = make(shareBuffer, room+cap(*buffer)/8) // One that is used again gets room for a fuller frame.
 	}
 	*buffer = (*buffer)[:0]
 	punctual, wanted, delayed := 0, cells, false

@@ -150,10 +150,8 @@ func SelectCompressed(dst, compressed []byte, cells []grid.Span, sections Sectio
 
 // ReopenCells is Reopen of what Select would return, but the columns alias b.
 func ReopenCells(b []byte, cells Spans) Frame {
-	buffer := newShareBuffer()
-	defer buffer.release()
-	f, _, _ := openSome(b, buffer, cells)
-	f.Shares, f.Delayed, f.Whole = slices.Clone(f.Shares), slices.Clone(f.Delayed), f.Whole.common(cells)
+	f, _, _ := openSome(b, new(shareBuffer), cells)
+	f.Whole = f.Whole.common(cells)
 	f.Transfers = slices.DeleteFunc(f.Transfers, func(t Transfer) bool { return !cells.Has(t.Cell) })
 	f.Refused = slices.DeleteFunc(f.Refused, func(r Refusal) bool { return !cells.Has(r.Cell) })
 	return f

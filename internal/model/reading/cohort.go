@@ -107,6 +107,15 @@ func (c *Cohorts) applyEncoded(b []byte, sign uint64) bool {
 	occupied, rest := binary.LittleEndian.Uint16(b), b[2:]
 	for ; occupied != 0; occupied &= occupied - 1 {
 		var m Moments
+		if len(rest) >= 4 && rest[0] == 1 && rest[1] >= 0x80 && rest[2] < 0x80 && rest[3] == 0 { // one moving reading, as in most panes of delayed ones
+			speed := uint64(rest[1]&0x7f) | uint64(rest[2])<<7
+			c[bits.TrailingZeros16(occupied)].Add(Moments{sign, sign * speed, sign * speed * speed})
+			if speed > uint64(MaxSpeed) {
+				return false
+			}
+			rest = rest[4:]
+			continue
+		}
 		for _, field := range [...]*uint64{&m.Count, &m.Sum, &m.Squares} {
 			v, size := binary.Uvarint(rest)
 			if size <= 0 {

@@ -47,7 +47,6 @@ func (f *Frame) With(more *Frame) *Frame {
 		return nil
 	}
 	sum := &Frame{Frame: f.Frame, Parts: slices.Clone(f.Parts)}
-	sum.Shares = slices.Clone(f.Shares)
 	sum.Observation = more.Observation
 	if f.Whole != nil {
 		cells := make([]grid.Cell, len(more.Shares))
@@ -55,6 +54,9 @@ func (f *Frame) With(more *Frame) *Frame {
 			cells[i] = more.Shares[i].Cell
 		}
 		sum.Shares = f.WithEmpty(sum.Shares, cells)
+	}
+	if len(sum.Shares) == len(f.Shares) { // They have not been copied yet.
+		sum.Shares = slices.Clone(f.Shares)
 	}
 	i := 0
 	for _, added := range more.Shares { // Both are in the same order, unless just one of them was packed.

@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
 // A Tiling is the numbers of a grid's tiles. It is immutable.
@@ -47,7 +48,7 @@ type batch struct {
 	firstTile   uint32
 	starts      []uint32 // for each tile from firstTile to the last that has readings, where they start; and then their number
 
-	taken      []uint32             // a buffer
+	places     []place              // a buffer
 	attributes []reading.Attributes // the memory of that column, which is empty if no reading has any
 	tags       []reading.Tag        // likewise
 }
@@ -81,7 +82,7 @@ func (b *batch) makeRoom(hasAttributes, hasTags bool) (next []uint32) {
 }
 
 // load takes the readings of some shares whose ages, counted from the newest second of arrival, lie in a range.
-func (b *batch) load(t *Tiling, delayed []Delayed, youngest, oldest reading.Second) {
+func (b *batch) load(t *Tiling, delayed []Delayed, youngest, oldest reading.Second, workers int) {
 	firstTile, lastTile, hasAttributes, hasTags := uint32(math.MaxUint32), uint32(0), false, false
 	b.last = 0
 	for _, d := range delayed {
@@ -93,50 +94,75 @@ func (b *batch) load(t *Tiling, delayed []Delayed, youngest, oldest reading.Seco
 		}
 	}
 	b.reset(t, firstTile, lastTile)
-	takesAll := youngest <= 1 && oldest >= anyAge
-	least, span := uint32(youngest), uint32(min(oldest, anyAge)-youngest)
+	ages := ageRange{uint32(youngest), uint32(min(oldest, anyAge) - youngest), youngest <= 1 && oldest >= anyAge}
+	b.places = b.places[:0]
 	for _, d := range delayed {
-		older := uint32(b.last - d.Arrival)
 		for i := range d.Shares {
-			s, n := &d.Shares[i], uint32(0)
-			if takesAll {
-				n = uint32(len(s.Ages))
-			} else {
-				for _, age := range s.Ages {
-					n += within(uint32(age)+older, least, span)
-				}
-			}
-			b.starts[t.leaves[s.Cell]-b.firstTile+2] += n
+			b.places = append(b.places, place{share: &d.Shares[i], older: uint32(b.last - d.Arrival)})
 		}
 	}
+	const sharesPerWorker = 2000
+	workers = min(workers, 1+len(b.places)/sharesPerWorker)
+	parallel.ForChunked(workers, len(b.places), func(_, i int) { b.places[i].count(ages) })
+	for _, p := range b.places {
+		b.starts[t.leaves[p.share.Cell]-b.firstTile+2] += p.readings
+	}
 	next := b.makeRoom(hasAttributes, hasTags)
+	for i := range b.places {
+		p := &b.places[i]
+		at := &next[t.leaves[p.share.Cell]-b.firstTile]
+		p.first, *at = *at, *at+p.readings
+	}
 	b.Ages = extended(b.Ages[:0], len(b.Speeds))
-	for _, d := range delayed {
-		older := uint32(b.last - d.Arrival)
-		for i := range d.Shares {
-			s := &d.Shares[i]
-			at := &next[t.leaves[s.Cell]-b.firstTile]
-			if takesAll {
-				*at += b.copyAll(*at, s, uint16(older))
-				continue
-			}
-			b.taken = extended(b.taken[:0], len(s.Ages))
-			n := uint32(0)
-			for j, age := range s.Ages {
-				b.taken[n] = uint32(j)
-				n += within(uint32(age)+older, least, span)
-			}
-			for i := 0; i < int(n) && len(s.Tags) > 0; i++ {
-				b.Tags[int(*at)+i] = s.Tags[b.taken[i]]
-			}
-			for _, j := range b.taken[:n] {
-				b.Speeds[*at], b.X[*at], b.Y[*at], b.Ages[*at] = s.Speeds[j], s.X[j], s.Y[j], s.Ages[j]+uint16(older)
-				if hasAttributes {
-					b.Attributes[*at] = s.AttributesAt(int(j))
-				}
-				*at++
-			}
+	parallel.ForChunked(workers, len(b.places), func(_, i int) {
+		if p := &b.places[i]; int(p.readings) == len(p.share.Ages) {
+			b.copyAll(p.first, p.share, uint16(p.older))
+		} else {
+			b.copySome(p, ages)
 		}
+	})
+	clear(b.places)
+}
+
+// An ageRange is from least to least+span.
+type ageRange struct {
+	least, span uint32
+	all         bool
+}
+
+// A place is where a batch has some of the readings of a share.
+type place struct {
+	share           *frame.Share
+	older           uint32 // than the newest second of arrival
+	first, readings uint32
+}
+
+func (p *place) count(r ageRange) {
+	if r.all {
+		p.readings = uint32(len(p.share.Ages))
+		return
+	}
+	n := uint32(0)
+	for _, age := range p.share.Ages {
+		n += within(uint32(age)+p.older, r.least, r.span)
+	}
+	p.readings = n
+}
+
+func (b *batch) copySome(p *place, r ageRange) {
+	s := p.share
+	for i, at := 0, p.first; at < p.first+p.readings; i++ {
+		if within(uint32(s.Ages[i])+p.older, r.least, r.span) == 0 {
+			continue
+		}
+		b.Speeds[at], b.X[at], b.Y[at], b.Ages[at] = s.Speeds[i], s.X[i], s.Y[i], s.Ages[i]+uint16(p.older)
+		if b.Attributes != nil {
+			b.Attributes[at] = s.AttributesAt(i)
+		}
+		if b.Tags != nil {
+			b.Tags[at] = s.TagAt(i)
+		}
+		at++
 	}
 }
 
@@ -148,7 +174,7 @@ func within(age, least, span uint32) uint32 {
 // anyAge is more than any age in a batch.
 const anyAge = math.MaxUint16
 
-func (b *batch) copyAll(at uint32, s *frame.Share, older uint16) uint32 {
+func (b *batch) copyAll(at uint32, s *frame.Share, older uint16) {
 	n := copy(b.Speeds[at:], s.Speeds)
 	copy(b.X[at:], s.X)
 	copy(b.Y[at:], s.Y)
@@ -162,7 +188,6 @@ func (b *batch) copyAll(at uint32, s *frame.Share, older uint16) uint32 {
 	if b.Tags != nil {
 		copy(b.Tags[at:], s.Tags)
 	}
-	return uint32(n)
 }
 
 // startOf returns how many readings lie in the tiles before a number.

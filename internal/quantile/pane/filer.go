@@ -301,7 +301,7 @@ func (q *Query) File(box *timebox.Box, t *Tiling, delayed []Delayed, filing Fili
 	b, f := batches.Get().(*batch), filers.Get().(*filer)
 	defer batches.Put(b)
 	defer filers.Put(f)
-	b.load(t, touched, youngest, oldest)
+	b.load(t, touched, youngest, oldest, 1)
 	return f.file(b, q, &filing, box)
 }
 
@@ -312,7 +312,7 @@ func (b *Builder) File(tasks []*Task, delayed []Delayed, filingOf func(i int) Fi
 	}
 	// Queries that leave out the young readings get a batch of the others, which are few.
 	arrival, all, old := delayed[0].Arrival, &b.batches[0], &b.batches[1]
-	loadAll := sync.OnceFunc(func() { all.load(b.pyramid.Tiling, delayed, 1, anyAge) })
+	loadAll := sync.OnceFunc(func() { all.load(b.pyramid.Tiling, delayed, 1, anyAge, b.workers) })
 	loadOld := sync.OnceFunc(func() {
 		oldest := SettleAge + 1
 		for i := range tasks {
@@ -320,7 +320,7 @@ func (b *Builder) File(tasks []*Task, delayed []Delayed, filingOf func(i int) Fi
 				oldest = max(oldest, arrival-filing.Windowed)
 			}
 		}
-		old.load(b.pyramid.Tiling, delayed, SettleAge+1, oldest)
+		old.load(b.pyramid.Tiling, delayed, SettleAge+1, oldest, b.workers)
 	})
 	var limits allowance
 	const queriesPerWorker = 100

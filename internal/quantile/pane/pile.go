@@ -123,7 +123,7 @@ func (p *Pile) LoadShares(t *Tiling, delayed []Delayed, from, to reading.Second)
 	for _, d := range delayed {
 		last = max(last, d.Arrival)
 	}
-	p.load(t, delayed, max(last+1-to, 1), last-from)
+	p.load(t, delayed, max(last+1-to, 1), last-from, 1)
 	p.tallied, p.fastest = false, 0
 	for _, speed := range p.Speeds {
 		p.fastest = max(p.fastest, speed)

@@ -93,8 +93,34 @@ type youngReading struct {
 	attributes reading.Attributes
 }
 
-// SplitByAge returns the young readings of some delayed shares of one patch, or nil if there are none, and copies of the shares with the others.
-func (t *Tiling) SplitByAge(shares []*frame.Share) (_ *Young, old []frame.Share) {
+// Old is the other delayed readings that arrived in one patch in one second. It is immutable.
+// Most cells have one or two, so as shares they would take ten times the memory, and the garbage collector most of its time.
+type Old struct {
+	columns frame.Share
+	cells   []oldCell
+}
+
+type oldCell struct {
+	cell grid.Cell
+	end  uint32 // of its readings
+}
+
+// Shares returns one for each cell.
+func (o *Old) Shares() []frame.Share {
+	shares, start := make([]frame.Share, 0, len(o.cells)), 0
+	for _, c := range o.cells {
+		share := rowsOf(&o.columns, start, int(c.end))
+		share.Cell, share.Ages = c.cell, o.columns.Ages[start:c.end]
+		shares, start = append(shares, share), int(c.end)
+	}
+	return shares
+}
+
+// Size is about the memory that the readings take.
+func (o *Old) Size() int { return o.columns.Memory() + cap(o.cells)*int(unsafe.Sizeof(oldCell{})) }
+
+// SplitByAge returns the young and the old readings of some delayed shares of one patch. Each is nil if there are none.
+func (t *Tiling) SplitByAge(shares []*frame.Share) (_ *Young, old *Old) {
 	var next [SettleAge + 2]uint32
 	for _, s := range shares {
 		for _, age := range s.Ages {
@@ -111,6 +137,7 @@ func (t *Tiling) SplitByAge(shares []*frame.Share) (_ *Young, old []frame.Share)
 		Speeds: make([]reading.Speed, 0, older), X: make([]uint16, 0, older), Y: make([]uint16, 0, older),
 		Attributes: make([]reading.Attributes, 0, older), Ages: make([]uint16, 0, older),
 	}
+	cells := make([]oldCell, 0, min(int(older), len(shares)))
 	for _, s := range shares {
 		tile, start := uint8(t.leaves[s.Cell]%patchTiles), len(rest.Speeds)
 		y.fastest = max(y.fastest, s.Speeds[len(s.Speeds)-1])
@@ -126,10 +153,11 @@ func (t *Tiling) SplitByAge(shares []*frame.Share) (_ *Young, old []frame.Share)
 			y.tags = withTag(y.tags, int(total), int(at), s.TagAt(i))
 		}
 		if end := len(rest.Speeds); start < end {
-			share := rowsOf(&rest, start, end)
-			share.Cell, share.Ages = s.Cell, rest.Ages[start:end]
-			old = append(old, share)
+			cells = append(cells, oldCell{s.Cell, uint32(end)})
 		}
+	}
+	if older > 0 {
+		old = &Old{rest, cells}
 	}
 	if total == 0 {
 		return nil, old

@@ -133,21 +133,28 @@ func (b *Builder) List(most int, weight reading.Weight) (Pane, bool) {
 func Join(epsilon float64, panes ...Pane) Pane {
 	b := builders.Get().(*Builder)
 	defer builders.Put(b)
-	all, most := listing{moving: b.listed[:0]}, MostListed(epsilon)
+	// Most are listings of a reading or two, which it is much quicker to put together first.
+	all, others, prefixes := listing{moving: b.listed[:0]}, make([]Pane, 0, 4), Prefixes{}
 	for _, p := range panes {
-		judged := p.withoutPrefix()
-		if judged.Size() == 0 {
-			continue
+		if p.hasPrefix() {
+			p = prefixes.take(p)
 		}
-		l, size := parseListing(judged.bytes())
-		if size == 0 || len(all.moving)+len(l.moving) > most {
-			return b.merge(epsilon, panes)
+		if l, size := parseListing(p.bytes()); size > 0 {
+			all = listing{all.count + l.count, append(all.moving, l.moving...), l.byDistance}
+		} else if p.Size() > 0 {
+			others = append(others, p)
 		}
-		all = listing{all.count + l.count, append(all.moving, l.moving...), l.byDistance}
-		b.listed = all.moving
 	}
-	if all.count == 0 {
-		return Pane{}.withPrefixesOf(panes)
+	b.listed = all.moving
+	var joined Pane
+	if all.count > 0 {
+		joined = all.encode()
 	}
-	return all.encode().withPrefixesOf(panes)
+	if len(others) > 0 || len(all.moving) > MostListed(epsilon) {
+		joined = b.merge(epsilon, append(others, joined))
+	}
+	if prefixes == (Prefixes{}) {
+		return joined
+	}
+	return joined.With(prefixes.Unjudged, &prefixes.Cohorts)
 }

@@ -85,7 +85,13 @@ func (p Pane) Count() uint64 {
 }
 
 // Totals returns the pane's exact sums.
-func (p Pane) Totals() Totals { return p.decode().Totals }
+func (p Pane) Totals() Totals {
+	p = p.withoutPrefix()
+	if l, size := parseListing(p.bytes()); size > 0 {
+		return l.totals()
+	}
+	return p.decode().Totals
+}
 
 // Size is the length of the pane's encoding, and about the memory that it takes.
 func (p Pane) Size() int { return len(p.data) }

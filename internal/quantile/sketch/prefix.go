@@ -111,6 +111,10 @@ func (p Pane) withoutPrefix() Pane {
 
 // parsePrefix takes bytes that begin with the mark. It returns the size of the prefix: 0 if that is cut short, or nothing follows it.
 func parsePrefix(b []byte) (x prefix, size int) {
+	const short = len(prefixMark) + 3
+	if len(b) > short && b[2]|b[3]|b[4] < 0x80 && short+int(b[4]) < len(b) { // as most are
+		return prefix{reading.Unjudged{Heading: uint64(b[2]), Class: uint64(b[3])}, b[short:][:b[4]]}, short + int(b[4])
+	}
 	size = len(prefixMark)
 	var length uint64
 	for _, number := range [...]*uint64{&x.unjudged.Heading, &x.unjudged.Class, &length} {
