@@ -33,8 +33,17 @@ Runs last minutes, and begin on the hour. So they use a quicker pace, and mend 2
 
 ## What stays in the mergers
 
-The plan was to move the mergers' remakes here too, and with them the stations' hold. That would send every reading of a missed bin to one gateway, and has not been measured on a whole road network. So they stay.
-Without an archive they are also the only way to make a bin again.
+The plan was to move the mergers' remakes here too, and with them the stations' hold. They stay, for three reasons. These come from the code and from arithmetic: the move was not built, and so not measured.
+
+- A gateway gets past readings from the mergers, as rows of 12 bytes. One missed bin of five minutes at 2 M readings a second is 7.2 GB, over the connections that carry the live answers.
+- A gateway has room for only some queries' rows at a time, and reads the readings again for each such piece. Each merger makes only its own territory's.
+- A merger's remake can order panes from the stations. A gateway can only have every reading. On a link that is too narrow for every reading, the frames would expire first, and the bins be lost.
+
+## What stays outside the simulation
+
+Each merger and gateway checks that its store has the cluster's mark, and that no later cluster has taken it over. Those two loops are about mounts, inodes and a second cluster, and the simulation has none of these.
+They write only marks and the owner's files. Tests on real folders, mounts and a bucket cover them.
+An import is committed while its request waits, so it is no background work. The move of 0.9.0's alerts runs once, and has a test that cuts it short at many points.
 
 ## What the simulation found
 
