@@ -166,7 +166,7 @@ var replicationBugs = map[string][]mutants.Bug{
 
 var laterBugs = []mutants.Bug{
 	bug("the-index-forgets-punctual-readings", "station/repeats", "func (x *Index) Put(k Key, age Age) {", "if age == 0 { return }"),
-	bug("the-index-forgets-what-is-on-disk", "station/repeats", "func (x *Index) Run(search *Search) error {", "return nil"),
+	bug("the-index-forgets-what-is-on-disk", "station/repeats", "func (s *Search) Run() (err error) {", "return nil"),
 	bug("the-borrower-is-not-asked", "station", "func (qs *questions) mayNeed(own *ownSecond) bool {", "return false;"),
 	bug("a-new-writer-does-not-index-its-open-seconds", "station", "g.past.wantedFrom = ownership.Forever", "return"),
 	bug("a-second-in-doubt-is-taken-for-empty", "station", "look := func(c *coverage, at reading.Second) {",
