@@ -66,6 +66,11 @@ func (c *Client) Undrain(ctx context.Context, node string) error {
 	return c.change(ctx, http.MethodDelete, "/v1/nodes/"+segment(node)+"/drain", nil, nil)
 }
 
+// AbandonDisks says that the disks which a running station had before its present one will not return.
+func (c *Client) AbandonDisks(ctx context.Context, station string) error {
+	return c.change(ctx, http.MethodDelete, "/v1/nodes/"+segment(station)+"/earlier-disks", nil, nil)
+}
+
 // Forget removes a node that has been drained and stopped.
 func (c *Client) Forget(ctx context.Context, node string) error {
 	return c.change(ctx, http.MethodDelete, "/v1/nodes/"+segment(node), nil, nil)

@@ -9359,6 +9359,82 @@ paths:
         - token:
             - administer
       summary: Move a node's work to others
+  /v1/nodes/{name}/earlier-disks:
+    delete:
+      description: Seconds in doubt that only such disks could settle then stay incomplete for good, and late readings from before them are taken again.
+      operationId: abandon-disks
+      parameters:
+        - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
+          in: query
+          name: revision
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
+        - in: path
+          name: name
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
+            type: string
+      responses:
+        "204":
+          description: No Content
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: Say that a running station's earlier disks will not return
   /v1/nodes/{name}/removal:
     put:
       operationId: remove-node

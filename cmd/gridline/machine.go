@@ -40,8 +40,9 @@ type machineCommands struct {
 
 type machineCommand struct {
 	partFlags
-	Dir  string `default:"gridline-data" type:"path" help:"Folder for this machine's data. The same folder again resumes."`
-	MQTT bool   `help:"Give each station an MQTT port too. They are listed in cluster.json."`
+	Dir      string `default:"gridline-data" type:"path" help:"Folder for this machine's data. The same folder again resumes."`
+	VolumeID string `placeholder:"ID" help:"The storage's own id of the volume that holds --dir, if only one machine at a time can write to it. A station then keeps its readings when the volume moves after a crash. A clone or a restored snapshot must get another id."`
+	MQTT     bool   `help:"Give each station an MQTT port too. They are listed in cluster.json."`
 
 	Secrets         string `type:"existingdir" placeholder:"DIR" help:"This machine's folder from \"gridline certs machine\". With --insecure-network it may hold just a file root-token, for tokens without TLS."`
 	InsecureNetwork bool   `help:"Do without TLS, and without tokens too unless --secrets has one. Whoever can reach the nodes can then read and change everything."`
@@ -62,7 +63,7 @@ func (c *machineCommand) Run(ctx context.Context) error {
 	if err := c.checkStore(config.Part); err != nil {
 		return err
 	}
-	config.Dir = c.Dir
+	config.Dir, config.Part.VolumeID = c.Dir, c.VolumeID
 	config.Tolerant = true
 	config.APIPort = defaultAPIPort
 	config.MQTT = c.MQTT

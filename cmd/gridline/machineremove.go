@@ -17,8 +17,9 @@ import (
 )
 
 type machineRemoveCommand struct {
-	Hosts []string `arg:"" name:"host" help:"A machine, as its --host names it."`
-	Lost  bool     `help:"Also forget its nodes that are down. What only their disks have is then given up."`
+	Hosts    []string `arg:"" name:"host" help:"A machine, as its --host names it."`
+	Lost     bool     `xor:"fate" help:"Also forget its nodes that are down. What only their disks have is then given up for good, and late readings are taken again."`
+	Replaced bool     `xor:"fate" help:"A new machine runs under this name, with other disks. Keep that, and give up what only the old disks have."`
 	jsonFlag
 	flags.Cluster
 }
@@ -35,6 +36,14 @@ func (c *machineRemoveCommand) Run(ctx context.Context, apiClient *client.Client
 	}
 	if err := c.check(nodes); err != nil {
 		return err
+	}
+	if c.Lost || c.Replaced {
+		if err := abandonEarlierDisks(ctx, apiClient, nodes); err != nil {
+			return err
+		}
+	}
+	if c.Replaced {
+		return c.say(map[string]any{"machines": c.Hosts, "state": "replaced"}, "Gave up the earlier disks of %s.", strings.Join(c.Hosts, ", "))
 	}
 	if coordinators := namesOf(nodes, view.Coordinator); len(coordinators) > 0 {
 		if err := removeCoordinators(ctx, apiClient, coordinators); err != nil {
@@ -72,6 +81,17 @@ func (c *machineRemoveCommand) check(nodes []api.NodeStatus) error {
 	for _, n := range nodes {
 		if isLostStation(n) && !c.Lost {
 			return errStationIsDown(n)
+		}
+	}
+	return nil
+}
+
+func abandonEarlierDisks(ctx context.Context, apiClient *client.Client, nodes []api.NodeStatus) error {
+	for _, n := range nodes {
+		if view.Role(n.Role) == view.Station && n.Alive {
+			if err := apiClient.AbandonDisks(ctx, n.Name); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

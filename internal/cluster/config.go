@@ -60,6 +60,7 @@ type Part struct {
 	Host         string   // by which others reach this machine
 	Zone         string   // may be empty
 	MachineID    string   // may be empty
+	VolumeID     string   // likewise
 	Coordinators []string // their hosts, in the same order on every machine; this one runs one if it is listed
 	Stations     []city.StationID
 }
@@ -206,14 +207,17 @@ func (b *nodeBuilder) complete(n *Node, binary string) {
 
 // machineFlags make each launch of a single-machine cluster count as a boot, wherever its folder has been moved.
 // No earlier node runs in that folder, and those of a copy have coordinators of their own.
-func (b *nodeBuilder) machineFlags() []string {
-	switch {
-	case b.Part == nil:
+func (b *nodeBuilder) machineFlags() (flags []string) {
+	if b.Part == nil {
 		return []string{"--machine-id", "local", "--boot-id", b.launch}
-	case b.Part.MachineID != "":
-		return []string{"--machine-id", b.Part.MachineID}
 	}
-	return nil
+	if b.Part.MachineID != "" {
+		flags = append(flags, "--machine-id", b.Part.MachineID)
+	}
+	if b.Part.VolumeID != "" {
+		flags = append(flags, "--volume-id", b.Part.VolumeID)
+	}
+	return flags
 }
 
 func (b *nodeBuilder) roleFlags(n *Node) []string {

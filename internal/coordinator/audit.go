@@ -195,6 +195,8 @@ func (note note) command(r *control.Request) {
 		note("node.remove", "", *r.Remove)
 	case r.Undrain != nil:
 		note("node.undrain", "", *r.Undrain)
+	case r.AbandonDisks != nil:
+		note("node.abandon-disks", "", *r.AbandonDisks)
 	case r.Forget != nil:
 		note("node.forget", "", *r.Forget)
 	case r.ChangeCoordinators != nil:

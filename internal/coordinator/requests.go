@@ -84,6 +84,8 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Failure = l.forgetSource(now, b, *r.Forget)
 	case r.Forget != nil:
 		reply.Failure = l.registry.Forget(now, b, *r.Forget)
+	case r.AbandonDisks != nil:
+		reply.Failure = l.epochs.AbandonDisks(now, b, *r.AbandonDisks)
 	case r.Ban != nil:
 		reply.Failure = l.epochs.Ban(now, b, *r.Ban)
 	case r.RaiseLate > 0:
@@ -136,7 +138,7 @@ func (l *leader) recordChanged(b *state.Batch, key string, seen int64) bool {
 // has arrived late, after a later try has succeeded.
 // A gateway looks up what a user's request replaces only when it runs, so naming that proves nothing.
 func (l *leader) stale(b *state.Batch, r *control.Request) bool {
-	seen, subject := r.Origin.Seen, cmp.Or(r.Drain, r.Undrain, r.Remove, r.Forget)
+	seen, subject := r.Origin.Seen, cmp.Or(r.Drain, r.Undrain, r.Remove, r.Forget, r.AbandonDisks)
 	if r.Ban != nil {
 		subject = &r.Ban.Node
 	}

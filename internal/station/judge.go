@@ -1,12 +1,15 @@
 package station
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/repeats"
@@ -21,6 +24,9 @@ import (
 //
 // A repeat is told the age of the copy in the index, once the log is durable, so that every successor has that copy too. A reading is
 // late only once all seconds that could take it are sealed.
+//
+// The second rule passes over seconds in doubt that cannot have so old a reading. It also passes over those that were given up, if each
+// answer with the new copy would need the last of them (epoch.GiveUp). Such a reading may have been saved, and so is never called late.
 
 // A judge gives delayed readings their statuses, during one call of the logic.
 type judge struct {
@@ -44,6 +50,7 @@ type ownSecond struct {
 
 	covered reading.Second // the index has all that was saved of them up to this second of arrival; before at if it lacks the second itself
 	tried   reading.Second // likewise, or the station cannot read it
+	givenUp view.Span      // from the first such second that covered passes over through the last, or zero
 	spilled repeats.Version
 	lent    []frame.Transfer
 }
@@ -88,7 +95,7 @@ func (j *judge) describe(at reading.Second) ownSecond {
 	}
 	own := ownSecond{at: at, late: late, judged: true, covered: p.delayed.has.Through(at), tried: p.delayed.tried.Through(at), lent: p.lent[at]}
 	p.reach = max(p.reach, times.Sealing()-at, 1)
-	if !j.indexPunctual(at) {
+	if j.passOverDoubt(&own); own.givenUp.From != at && !j.indexPunctual(at) {
 		if own.covered = at - 1; p.punctual.tried.Has(at) {
 			own.tried = ownership.Forever
 		} else {
@@ -100,6 +107,39 @@ func (j *judge) describe(at reading.Second) ownSecond {
 	own.spilled = p.index.Spilled(at)
 	return own
 }
+
+// passOverDoubt moves a second's coverage beyond the seconds in doubt that need not be looked into.
+func (j *judge) passOverDoubt(own *ownSecond) {
+	for {
+		doubt, ok := epoch.DoubtAt(j.row().Epochs, own.covered+1)
+		if !ok || own.at >= doubt.Oldest && !doubt.GivenUp {
+			return
+		} else if own.at >= doubt.Oldest {
+			own.givenUp = view.Span{From: cmp.Or(own.givenUp.From, own.covered+1), Through: doubt.Through}
+		}
+		own.covered, own.tried = j.past.delayed.has.Through(doubt.Through+1), j.past.delayed.tried.Through(doubt.Through+1)
+	}
+}
+
+// mayLog reports whether the writer may log a reading of some age yet.
+func (j *judge) mayLog(age reading.Second) bool {
+	seat := j.writer.seat
+	return age <= epoch.FreeAge || age <= seat.Epoch().ReachAt(j.arrival.At) || j.arrival.At <= seat.Noted()
+}
+
+// wantReach has the coordinators told of a new reading's age, and at once if the row does not allow that.
+func (w *writer) wantReach(age, arrival reading.Second) {
+	if age <= epoch.FreeAge || age <= w.reach && arrival < w.reachAt+reachReported/2 {
+		return
+	}
+	if allowed := w.seat.Epoch().ReachAt(arrival); age > allowed && (w.reach <= allowed || arrival >= w.reachAt+reachReported) {
+		w.station.HeartbeatNow()
+	}
+	w.reach, w.reachAt = age, arrival
+}
+
+// reachReported is for how many seconds a writer reports the age of an old reading.
+const reachReported = 60
 
 // needed returns the last second of arrival that the index must have, to show that the group lacks a reading of a batch.
 func (j *judge) needed(q *delayedBatch, own *ownSecond) reading.Second {
@@ -136,6 +176,7 @@ func (j *judge) prepare(q *delayedBatch) (n needs) {
 		if n.nothing = n.nothing && own.status == ownership.BySecond && q.Delayed(); !own.judged {
 			continue
 		}
+		n.past = n.past || q.passed && j.writer != nil && !j.mayLog(j.arrival.At-own.at)
 		if own.covered < j.needed(q, own) {
 			n.past, j.lacking = true, j.lacking || own.at < j.past.wantedFrom
 			j.past.wantedFrom = min(j.past.wantedFrom, own.at)
@@ -188,6 +229,13 @@ func (j *judge) judge(q *delayedBatch, fresh *packed.Filler) []reading.Status {
 		if age == repeats.Absent && others.mayNeed(own) {
 			elsewhere = others.answer(i, r, own)
 		}
+		tooLate := reading.Late
+		if elsewhere == ownership.MayBeLost || own.givenUp.From != 0 && own.givenUp.From <= needed {
+			tooLate = reading.Unknown
+			if elsewhere == ownership.MayBeLost {
+				elsewhere = ownership.NotTaken
+			}
+		}
 		switch {
 		case elsewhere.Plain() == reading.Saved:
 			statuses[i] = elsewhere
@@ -195,18 +243,25 @@ func (j *judge) judge(q *delayedBatch, fresh *packed.Filler) []reading.Status {
 			if own.tried >= needed {
 				statuses[i] = reading.Unknown
 			}
+		case own.givenUp.From <= needed && needed < own.givenUp.Through:
+			statuses[i] = reading.Unknown
 		case age != repeats.Absent:
 			statuses[i] = reading.SavedAfter(reading.Second(age))
 		case elsewhere == ownership.NotTaken && own.at+own.late < min(q.from.Through, j.station.schedule.Sealing()): // As its home it may have said so, and the next may have a longer late_s.
-			statuses[i] = reading.Late
+			statuses[i] = tooLate
+		case elsewhere == ownership.NotTaken && j.writer == nil && tooLate == reading.Unknown:
+			statuses[i] = ownership.MayBeLost
 		case elsewhere != ownership.NotTaken || j.writer == nil:
 			statuses[i] = elsewhere
 		case j.arrival.At-own.at <= own.late:
+			if j.writer.wantReach(j.arrival.At-own.at, j.arrival.At); !j.mayLog(j.arrival.At - own.at) {
+				continue
+			}
 			index.Put(k, repeats.Age(j.arrival.At-own.at))
 			fresh.Add(r, j.arrival.At-own.at)
 			statuses[i] = reading.SavedAfter(j.arrival.At - own.at)
 		case own.at+own.late < j.station.schedule.Sealing(): // A close may have settled those seconds early, and the sender is then not late yet.
-			statuses[i] = reading.Late
+			statuses[i] = tooLate
 		}
 	}
 	return statuses

@@ -134,7 +134,7 @@ func (qs *questions) send() {
 
 // weightier returns which of two groups' answers about one reading holds. The first may be undecided.
 func weightier(a, b reading.Status) reading.Status {
-	order := []reading.Status{ownership.NotTaken, reading.Expired, reading.Late, reading.Unknown, reading.Saved}
+	order := []reading.Status{ownership.NotTaken, ownership.MayBeLost, reading.Expired, reading.Late, reading.Unknown, reading.Saved}
 	if !slices.Contains(order, b.Plain()) {
 		b = reading.Unknown
 	}

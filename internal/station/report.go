@@ -80,6 +80,9 @@ func (s *Station) epochStatus() *epoch.Status {
 		}
 		// A second is recorded only once the spare has been sent it. If the pair died, no other station could prove any frame by that record.
 		for w := range s.writers {
+			if w.seat.id == r.ID && w.finished < w.reachAt+reachReported {
+				r.Reach = w.reach
+			}
 			if w.seat.id == r.ID && !w.seat.isOver() {
 				r.Links = slices.DeleteFunc(r.Links, func(l epoch.Link) bool { return l.Second > w.pushed() })
 			}

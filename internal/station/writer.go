@@ -55,6 +55,8 @@ type writer struct {
 	extraCommitAt time.Duration // when they are committed, if that is before the next round
 	delayedAt     time.Duration // likewise for the group's delayed batches
 
+	reach, reachAt reading.Second // about the greatest age that it has lately wanted to log, if that is over epoch.FreeAge, and in which second
+
 	blockedAt   time.Duration // when they first found too much in flight, or 0
 	slowCommits int           // in a row
 	fullCommit  int

@@ -174,6 +174,8 @@ func (g *group) describeDoubt(e *epoch.Epoch) string {
 	span := fmt.Sprintf("Up to %d s before %s", e.End-from, clock(e.End))
 	mergers := g.hearMergers(e)
 	switch wait, away := g.watch(e.ID).wait, g.away(e); {
+	case e.GivenUp:
+		return span + " have been given up. They stay incomplete, and their readings may be sent again."
 	case wait == epoch.ForMergers:
 		return fmt.Sprintf("%s are incomplete until there is word from %s.", span, strings.Join(mergers, " and "))
 	case wait == epoch.ForCopy && !e.HasPair(func(seat int) bool { return g.isHeard(e.Members[seat].Station) }):
@@ -183,11 +185,29 @@ func (g *group) describeDoubt(e *epoch.Epoch) string {
 	case wait == epoch.ForEvidence && len(away) == 1 && g.Registry.ByID[away[0]] != nil && !g.isHeard(away[0]):
 		return fmt.Sprintf("%s are incomplete until the return of %s. If its disk is lost for good, start it empty or forget it.", span, names(away))
 	case len(away) > 0:
-		return fmt.Sprintf("%s are incomplete until the return of %s, on the same machines and disks.", span, names(away))
+		return fmt.Sprintf("%s are incomplete until the return of %s, with their disks, on the same machines or with the same --volume-id.%s", span, names(away), g.describeGivingUp(e))
 	case !e.Lost:
 		return fmt.Sprintf("%s are incomplete until there is word from %s.", span, names(g.unheard(e)))
 	}
-	return fmt.Sprintf("%s are incomplete, because the disks of %s have lost readings.", span, names(stationsOf(e.Members)))
+	return fmt.Sprintf("%s are incomplete, because the disks of %s have lost readings.%s", span, names(stationsOf(e.Members)), g.describeGivingUp(e))
+}
+
+// describeGivingUp names the command that would have an epoch's late readings taken again, if any would.
+func (g *group) describeGivingUp(e *epoch.Epoch) string {
+	var hosts []string
+	flag := "--replaced"
+	for seat, p := range e.Members {
+		if member := g.Registry.ByID[p.Station]; member != nil && e.NeedsWordOn(seat) {
+			if hosts = append(hosts, member.Machine); !g.isHeard(p.Station) {
+				flag = "--lost"
+			}
+		}
+	}
+	if hosts == nil || !e.Waits() || !e.LastUnused || (e.End+e.LateS).Millis() < g.millis(g.now) {
+		return ""
+	}
+	slices.Sort(hosts)
+	return fmt.Sprintf(" If those disks are gone for good, this has late readings taken again: gridline machine remove %s %s", flag, strings.Join(slices.Compact(hosts), " "))
 }
 
 // InDoubt counts the epochs that have been followed by another, and whose last seconds are not settled.

@@ -3,7 +3,7 @@
 // Every second the Manager takes each group's rows through these steps, and at once when a heartbeat has news for them:
 //
 //   - it takes in what the members have reported (reports.go), and raises the record (progress.go);
-//   - it freezes and fences an epoch that has stalled, opens the next, and closes the old one (recover.go);
+//   - it freezes and fences an epoch that has stalled, opens the next, and closes the old one (recover.go), or gives it up (lost.go);
 //   - it hands a running epoch over when other processes should have it (handover.go, seats.go);
 //   - it takes the shards that are moving a step further, and retires a group that has long had none (moves.go, retire.go);
 //   - it forgets the epochs that are older than the retention (rows.go).
@@ -253,6 +253,7 @@ func (m *Manager) decideGroup(now node.Now, b *state.Batch, id city.StationID, e
 		return
 	}
 	g.takeReports()
+	g.extendReach()
 	g.stopStalled(elapsed)
 	g.closeFenced()
 	g.takeDisproofs()
@@ -281,7 +282,7 @@ func (g *group) add(members []epoch.Process, first reading.Second) {
 	g.row.Epochs = append(g.row.Epochs, epoch.Epoch{
 		ID: epoch.ID{Group: g.id, Number: g.newest().Number + 1}, Members: members, Together: g.seatsTogether(members), First: first,
 		Shards:   city.ListShards(g.wantedShards(), g.id),
-		GracesMS: []int{g.View.City.GraceMS}, LateS: g.View.City.Schedule.Late(), Version: epoch.VersionIn(g.View.Cluster.Version), Ceilings: g.ceilings(g.b),
+		GracesMS: []int{g.View.City.GraceMS}, LateS: g.View.City.Schedule.Late(), Version: epoch.VersionIn(g.View.Cluster.Version), Ceilings: g.ceilings(g.b), Reaches: g.newest().Reaches,
 	})
 	g.changed = true
 }

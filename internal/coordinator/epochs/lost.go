@@ -1,9 +1,15 @@
 package epochs
 
 import (
+	"maps"
 	"slices"
 
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // noteLost sets a fenced epoch's Lost. History and the archive wait for every other epoch, and stations keep their frames meanwhile.
@@ -12,7 +18,59 @@ func (g *group) noteLost(e *epoch.Epoch, wait epoch.Wait) {
 		member := g.Registry.ByID[p.Station]
 		return member != nil && !member.Banned && !g.hasTestified(e, p.Station)
 	}
-	lost := !e.Closed && e.End != 0 &&
+	lost := e.GivenUp || !e.Closed && e.End != 0 &&
 		wait != epoch.ForCopy && wait != epoch.ForMergers && !slices.ContainsFunc(e.Members, mayTestify)
 	e.Lost, g.changed = lost, g.changed || lost != e.Lost
+}
+
+// narrowDoubt notes how far back the fenced epochs' doubt reaches, and gives up those whose members an operator has abandoned.
+func (g *group) narrowDoubt() {
+	// Up to its last grace, a ladder epoch's readings count as if they arrived in later epochs.
+	afterUpgrade := g.row.Inherited != nil || slices.ContainsFunc(g.row.Epochs, func(e epoch.Epoch) bool { return e.Version == 0 && e.Members != nil })
+	for i := range g.row.Epochs {
+		e := &g.row.Epochs[i]
+		if !e.Fenced || e.Closed {
+			continue
+		}
+		if !afterUpgrade && e.Confine(g.replies, epoch.FirstUnrecorded(g.row.Epochs[:i+1])) {
+			g.changed = true
+		}
+		for seat, p := range e.Members {
+			if g.Registry.ByID[p.Station] == nil && e.Abandon(seat) {
+				g.changed = true
+			}
+		}
+	}
+	if epoch.GiveUp(g.row.Epochs, reading.SecondOf(g.millis(g.now))) {
+		g.Log.Warn("giving up the seconds that are in doubt", "group", g.id)
+		g.changed = true
+	}
+}
+
+// AbandonDisks takes an operator's word that the disks which a station had before its present one will not return.
+func (m *Manager) AbandonDisks(now node.Now, b *state.Batch, name string) *control.Failure {
+	id, isStation := city.StationNamed(name)
+	if !isStation || m.Registry.ByID[id] == nil {
+		return control.ErrNotFound.WithDetail("there is no station %q", name)
+	}
+	s := m.heard(now, id)
+	if s == nil {
+		return control.ErrConflict.WithDetail("%s is down: forget it if it is gone for good", name)
+	}
+	for _, group := range slices.Sorted(maps.Keys(m.View.Groups)) {
+		g := m.openGroup(now, b, group)
+		for e := range g.unclosed {
+			if seat := e.Seat(id); seat >= 0 && e.Members[seat] != s.Process && e.Abandon(seat) {
+				state.Put(&b.Groups, group, g.row)
+			}
+		}
+	}
+	return nil
+}
+
+// extendReach lets the running epochs log readings as old as their writers get.
+func (g *group) extendReach() {
+	for e := range g.unclosed {
+		g.changed = e.Extend(g.replies, reading.SecondOf(g.millis(g.now))) || g.changed
+	}
 }

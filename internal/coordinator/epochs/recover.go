@@ -231,6 +231,7 @@ func (g *group) closeFenced() {
 		}
 		g.noteLost(e, wait)
 	}
+	g.narrowDoubt()
 }
 
 // noteResumed forgets what was said to an epoch's fence.
@@ -289,6 +290,12 @@ func (g *group) openNext() {
 	for e := range g.row.Closing {
 		first = max(first, g.pastHiddenMarks(e, now))
 	}
+	var unused reading.Second
+	for e := range g.unclosed {
+		if e.End == 0 && e.MayNeedGivingUp(g.replies) {
+			unused = 1
+		}
+	}
 	if first > reading.SecondOf(now+noticeMS) {
 		g.lowerCeilings(first)
 		return
@@ -299,13 +306,14 @@ func (g *group) openNext() {
 	if g.doubtsDisks() {
 		first = reading.SecondOf(now+epoch.MaxLeadMS) + 2
 	}
+	first += unused
 	seats, members := g.choose()
 	if !g.row.Retired && (members == nil || g.expectsStatus(seats)) {
 		return
 	}
 	for i := range g.row.Epochs {
 		if e := &g.row.Epochs[i]; e.End == 0 {
-			e.End, g.changed = first, true
+			e.End, e.LastUnused, g.changed = first, unused > 0, true
 			if !e.Closed && !e.Fenced {
 				g.fence(e, "its ceiling has run out")
 			}

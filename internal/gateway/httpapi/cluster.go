@@ -52,6 +52,10 @@ func (h *clusterHandlers) register(rs *routes) {
 	register(rs, operation{
 		route: "DELETE /v1/nodes/{name}", right: Administer, changes: true, id: "forget", summary: "Remove a node that is drained and stopped", refusals: refusals(),
 	}, onNode(h.backend.control.Forget))
+	register(rs, operation{
+		route: "DELETE /v1/nodes/{name}/earlier-disks", right: Administer, changes: true, id: "abandon-disks", summary: "Say that a running station's earlier disks will not return", refusals: refusals(),
+		details: "Seconds in doubt that only such disks could settle then stay incomplete for good, and late readings from before them are taken again.",
+	}, onNode(h.backend.control.AbandonDisks))
 	h.registerCoordinators(rs)
 }
 

@@ -26,6 +26,13 @@ func (e *explorer) hear(s state, i int) {
 		tell(emptied, log{}, 0, "crashes, restarts empty and reports", stops(log{}, 1))
 		tell(stranger, log{}, 0, "has a copy on another machine, which reports", goesOn)
 	}
+	if count([3]bool(s.detached[:]), true) < e.Moved {
+		detaches := func(n *state) { n.detached[i] = true }
+		tell(fromDisk, p.disk, s.notes[i], "goes on without its volume, which reports from another machine", detaches)
+		if s.copied[i] && e.Bug == "a-snapshot-passes-for-the-volume" {
+			tell(fromDisk, s.copies[i], s.noteCopies[i], "has a snapshot on another machine, which is believed", goesOn)
+		}
+	}
 	if e.Bug == "believes-a-copy" {
 		tell(fromDisk, p.disk, s.notes[i], "has a copy on another machine, which is believed", goesOn)
 	}

@@ -8,14 +8,15 @@ func (e *explorer) process(s state, i int) {
 		return
 	}
 	e.vote(s, i)
-	if i < 3 && max(s.notes[i], e.Short) < e.Long {
+	syncs := !s.detached[i] || e.Bug == "a-volume-has-two-writers"
+	if syncs && i < 3 && max(s.notes[i], e.Short) < e.Long {
 		n := s
 		n.notes[i] = max(n.notes[i], e.Short) + 1
 		e.next(&n, "syncs a note", i)
 	}
 	if p.role == writer || p.role == backup {
 		e.propose(s, i)
-		if p.disk != p.mem || p.role == backup && !s.t[p.mem.term].hasAck {
+		if syncs && (p.disk != p.mem || p.role == backup && !s.t[p.mem.term].hasAck) {
 			n := s
 			if n.p[i].disk = p.mem; p.role == backup {
 				n.t[p.mem.term].acknowledge(p.mem)

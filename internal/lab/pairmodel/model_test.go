@@ -25,6 +25,7 @@ func TestSmallModelsAreSafe(t *testing.T) {
 		Config{Seconds: 1, Switches: 1, Old: 1},
 		Config{Seconds: 1, Switches: 1, Blank: 3},
 		Config{Seconds: 1, Switches: 1, Behind: true},
+		Config{Seconds: 1, Switches: 1, Short: 1, Moved: 3},
 	)
 }
 
@@ -39,6 +40,8 @@ func TestLargerModelsAreSafe(t *testing.T) {
 		Config{Seconds: 2, Switches: 1, Old: 1, Long: 1},
 		Config{Seconds: 2, Switches: 1, Behind: true, Short: 1},
 		Config{Seconds: 1, Switches: 3, Short: 1},
+		Config{Seconds: 1, Switches: 1, Old: 1, Moved: 3},
+		Config{Seconds: 1, Switches: 1, Short: 1, Moved: 3, HandOver: true},
 	)
 }
 
@@ -58,6 +61,8 @@ func TestPlantedBugsAreFound(t *testing.T) {
 		Config{Seconds: 1, Bug: "short-ceiling-caps-report"},
 		Config{Seconds: 1, Blank: 1, Bug: "stranger-fences"},
 		Config{Seconds: 1, Old: 1, Bug: "far-notes"},
+		Config{Seconds: 1, Short: 1, Moved: 2, Bug: "a-volume-has-two-writers"},
+		Config{Seconds: 1, Short: 1, Moved: 1, Old: 1, Bug: "a-snapshot-passes-for-the-volume"},
 	)
 }
 

@@ -17,6 +17,7 @@ type Config struct {
 
 	Old      int  // disks that may be put back from a copy of any age
 	Blank    int  // stations that may return empty, or as a copy on another machine while the original runs
+	Moved    int  // volumes that may be attached to another machine, while their processes go on and can no longer sync
 	Behind   bool // the cluster's time may be any amount behind
 	HandOver bool // the writer may end the epoch for a planned successor
 	Image    bool // the first writer's memory may be copied and resumed beside it
@@ -99,6 +100,7 @@ type state struct {
 	copies     [3]log
 	noteCopies [3]uint8
 	badDisks   int8
+	detached   [4]bool // the process has lost its volume
 
 	// The coordinators' store, and what they have heard.
 	first      uint8 // of the next epoch

@@ -3,6 +3,8 @@
 // One reading of second 0 is sent to every group, again and again, for ever. The model takes the pair's promises as given, since
 // package pairmodel checks those: a durable entry stays, any other may go at a switch or a close, and a sealed second never changes.
 // An index has a second as soon as that is sealed, since to lack it only makes a reading wait. There are no clocks. So the writers of all epochs run side by side, as one does that is fenced and does not know.
+//
+// A world may also have an epoch in doubt, whose writer the others cannot reach (doubt.go).
 package repeatmodel
 
 import (
@@ -26,6 +28,7 @@ type World struct {
 	Split, SplitAt int
 	Switches       int8 // the most that happen
 	Bug            Bug
+	InDoubt        bool // the first epoch of the group that is split
 }
 
 // A Bug is a departure from the rule, which the check must find.
@@ -44,6 +47,16 @@ const (
 	FormerHomeDoesNotAskItsBorrower
 	OthersAnswerBeforeTheirSeals
 	LateIsSaidBeforeTheSeal
+
+	// These need an epoch in doubt.
+	LastSecondMayBeSealed
+	GivenUpEpochIsClosed
+	GivenUpWhileTheShardLeaves
+	GivenUpIsSkippedShortOfItsEnd
+	LostReadingIsCalledLate
+	OldReadingNeedsNoGrant
+	GrantFollowsTheFence
+	NotesAreOverlooked
 	Bugs
 )
 
@@ -67,6 +80,7 @@ type epoch struct {
 
 	indexed set    // the seconds in which the index has a copy from the writer's own log
 	cleared set    // who has said that it lacks the reading: 0 for the borrower, and for a former home one more than the last second that it spoke of
+	unsure  bool   // one of those has skipped seconds that were given up
 	pending status // is told once the log is durable
 }
 
@@ -76,6 +90,7 @@ type State struct {
 	switches int8
 	told     set // the ages
 	toldLate bool
+	doubt
 }
 
 // span returns an epoch's group, its first second and its last. One that has nothing to do with the reading has no seconds.
@@ -110,15 +125,17 @@ func (w *World) Start() (s State) {
 }
 
 // Check returns the promise that a state breaks, or nil.
-func (s *State) Check() error {
+func (w *World) Check(s *State) error {
 	var saved set
 	copies := 0
 	for _, e := range s.epochs {
 		saved, copies = saved|e.durable, copies+bits.OnesCount8(uint8(e.durable))
 	}
 	switch {
-	case copies > 1:
+	case copies > 1 && !s.givenUp:
 		return errors.New("the reading is saved twice")
+	case w.InDoubt && w.hasWrongAnswer(s):
+		return errors.New("a complete answer counts the reading twice, or lacks it")
 	case !saved.has(s.told):
 		return errors.New("a sender was told an age at which the reading is not saved")
 	case s.toldLate && copies > 0:
@@ -153,6 +170,9 @@ func (w *World) Next(s State) iter.Seq2[string, State] {
 				w.logSteps(&s, e, step)
 				w.writerSteps(&s, e, step)
 			}
+			if w.isInDoubt(e) {
+				w.doubtSteps(&s, step)
+			}
 		}
 	}
 }
@@ -169,7 +189,7 @@ func (w *World) logSteps(s *State, i int, step stepper) {
 		s.tell(e.pending)
 		e.durable, e.pending = e.logged, unknown
 	})
-	if int(e.closed) < last {
+	if int(e.closed) < w.lastMarked(i) {
 		step("closes a second", func(_ *State, e *epoch) { e.closed++ })
 	}
 	if e.sealed < e.closed && e.durable.has(e.logged&sealing) {
@@ -189,7 +209,7 @@ func (w *World) logSteps(s *State, i int, step stepper) {
 				}
 			})
 		}
-		if first == 0 && i == w.Split && int(e.sealed) < last {
+		if first == 0 && i == w.Split && int(e.sealed) < last && (!s.givenUp || w.Bug == GivenUpEpochIsClosed) {
 			step("is closed", func(_ *State, e *epoch) {
 				*e = epoch{closed: int8(last), sealed: int8(last), logged: kept, durable: kept, pending: unknown}
 			})
@@ -200,8 +220,9 @@ func (w *World) logSteps(s *State, i int, step stepper) {
 // writerSteps are those that the rule is about.
 func (w *World) writerSteps(s *State, i int, step stepper) {
 	e := &s.epochs[i]
-	group, first, last := w.span(i)
-	if owner := max(w.Borrower, 0); group == owner && first == 0 && e.closed < 0 {
+	group, first, _ := w.span(i)
+	last := w.lastMarked(i)
+	if owner := max(w.Borrower, 0); group == owner && first == 0 && e.closed < 0 && last >= 0 {
 		step("logs a punctual copy", func(_ *State, e *epoch) { e.logged, e.pending = e.logged|1, 0 })
 	}
 	for arrival := max(int(e.closed)+1, 1); arrival <= last; arrival++ {
@@ -211,11 +232,18 @@ func (w *World) writerSteps(s *State, i int, step stepper) {
 	}
 }
 
-// sealedOf returns a group's sealed seconds, and those of them that have a copy.
-func (w *World) sealedOf(s *State, group int) (sealed, copies set) {
+// sealedOf returns a group's sealed seconds, and those of them that have a copy, as the writer of an epoch knows them.
+func (w *World) sealedOf(s *State, group, asker int) (sealed, copies set) {
 	for i, e := range s.epochs {
-		if ofGroup, first, _ := w.span(i); ofGroup == group {
+		if ofGroup, first, last := w.span(i); ofGroup == group {
 			own := through(int(e.sealed)) &^ through(first-1)
+			switch {
+			case !w.isInDoubt(i) || i == asker || int(e.sealed) == last:
+			case s.confined:
+				own &= 1
+			default:
+				own = 0
+			}
 			sealed, copies = sealed|own, copies|e.logged&own
 		}
 	}
@@ -226,7 +254,12 @@ func (w *World) sealedOf(s *State, group int) (sealed, copies set) {
 func (w *World) judge(s *State, i, arrival int, step stepper) {
 	e := &s.epochs[i]
 	group, first, _ := w.span(i)
-	known, copies := w.sealedOf(s, group)
+	known, copies := w.sealedOf(s, group, i)
+	skipped, unsure := w.skippable(s, group, min(arrival-1, Late))
+	if w.isInDoubt(i) {
+		skipped, unsure = 0, false
+	}
+	known |= skipped
 	open := through(Seconds) &^ through(max(0, int(e.sealed)))
 	switch {
 	case w.Bug == OwnSecondNeedOnlyBeClosed && e.closed >= 0 && first == 0:
@@ -259,6 +292,8 @@ func (w *World) judge(s *State, i, arrival int, step stepper) {
 	}
 	switch {
 	case !e.cleared.has(others):
+	case arrival <= Late && w.isInDoubt(i) && !s.granted && !s.noted && w.Bug != OldReadingNeedsNoGrant:
+	case arrival > Late && (unsure || e.unsure) && w.Bug != LostReadingIsCalledLate:
 	case arrival <= Late && (known | open).has(through(arrival)):
 		step("logs a delayed copy", func(_ *State, e *epoch) {
 			e.logged, e.indexed, e.pending = e.logged|1<<arrival, e.indexed|1<<arrival, status(arrival)
@@ -269,19 +304,21 @@ func (w *World) judge(s *State, i, arrival int, step stepper) {
 }
 
 // answer returns the age of a group's copy, or unknown if it has none in its seconds up to one. It reports false if the group cannot tell yet.
-func (w *World) answer(s *State, group, last int) (_ status, ok bool) {
-	sealed, copies := w.sealedOf(s, group)
+func (w *World) answer(s *State, group, last int) (_ status, unsure, ok bool) {
+	sealed, copies := w.sealedOf(s, group, Nobody)
+	skipped, unsure := w.skippable(s, group, last)
+	sealed |= skipped
 	if age := bits.TrailingZeros8(uint8(copies)); copies != 0 {
-		return status(age), sealed.has(through(age))
+		return status(age), unsure, sealed.has(through(age))
 	}
-	return unknown, sealed.has(through(last)) || w.Bug == OthersAnswerBeforeTheirSeals
+	return unknown, unsure, sealed.has(through(last)) || w.Bug == OthersAnswerBeforeTheirSeals
 }
 
 // ask is the step in which a writer hears from another group. A former home asks its own borrower first.
 func (w *World) ask(s *State, group, last int, asHome bool, step stepper) {
-	found, ok := w.answer(s, group, last)
+	found, unsure, ok := w.answer(s, group, last)
 	if ok && found == unknown && asHome && group == w.Homes[0] && w.Borrower != Nobody && w.Bug != FormerHomeDoesNotAskItsBorrower {
-		found, ok = w.answer(s, w.Borrower, 0)
+		found, _, ok = w.answer(s, w.Borrower, 0)
 	}
 	step("hears from another group", func(_ *State, e *epoch) {
 		switch {
@@ -289,7 +326,7 @@ func (w *World) ask(s *State, group, last int, asHome bool, step stepper) {
 		case found != unknown:
 			e.pending = found
 		case asHome:
-			e.cleared |= 1 << last << 1
+			e.cleared, e.unsure = e.cleared|1<<last<<1, e.unsure || unsure
 		default:
 			e.cleared |= 1
 		}

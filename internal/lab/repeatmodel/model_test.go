@@ -10,16 +10,16 @@ import (
 	"github.com/gridline/gridline/internal/lab/long"
 )
 
-var switches = flag.Int("switches", 1, "the most switches in a world")
+var switches = flag.Int("switches", 1, "the most switches in a world; one with an epoch in doubt has one fewer")
 
 // worlds returns every history of homes and loans, with each epoch that a home can have more.
-func worlds(switches int8, bug Bug) (all []World) {
+func worlds(switches int8, bug Bug, inDoubt bool) (all []World) {
 	for n := range 27 {
 		for _, borrower := range []int{Nobody, 1, 2} {
 			homes := [Seconds]int{0, n%3 - 1, n/3%3 - 1, n/9 - 1}
 			for split := range 2 {
 				for at := 1; at < Seconds && slices.Contains(homes[at:], split); at++ {
-					all = append(all, World{homes, borrower, split, at, switches, bug})
+					all = append(all, World{homes, borrower, split, at, switches, bug, inDoubt})
 				}
 			}
 		}
@@ -36,7 +36,7 @@ func explore(w World, visit func(*State)) (states int, err error) {
 	start := w.Start()
 	seen := map[State]way{start: {}}
 	for queue := []State{start}; len(queue) > 0; queue = queue[1:] {
-		if err := queue[0].Check(); err != nil {
+		if err := w.Check(&queue[0]); err != nil {
 			var steps []string
 			for s := queue[0]; s != start; s = seen[s].from {
 				steps = append(steps, seen[s].step)
@@ -56,7 +56,7 @@ func explore(w World, visit func(*State)) (states int, err error) {
 
 func TestAReadingIsSavedOnceAndEverySenderIsToldTheSame(t *testing.T) {
 	t.Parallel()
-	all, total := worlds(int8(*switches), None), 0
+	all, total := worlds(int8(*switches), None, false), 0
 	for i := 0; i < len(all); i += long.Choose(7, 1) {
 		w := all[i]
 		var ages [Seconds]bool
@@ -82,6 +82,25 @@ func TestAReadingIsSavedOnceAndEverySenderIsToldTheSame(t *testing.T) {
 	t.Logf("%d states", total)
 }
 
+func TestNoAnswerIsWrongBesideAnEpochInDoubt(t *testing.T) {
+	t.Parallel()
+	all, total, takenAgain, confined := worlds(int8(*switches)-1, None, true), 0, false, false
+	for i := 0; i < len(all); i += long.Choose(7, 1) {
+		w := all[i]
+		states, err := explore(w, func(s *State) {
+			lost, later := s.epochs[w.Split], s.epochs[Groups]
+			takenAgain = takenAgain || s.givenUp && lost.durable != 0 && later.durable != 0
+			confined = confined || !s.givenUp && int(lost.sealed) < w.SplitAt-1 && later.durable != 0
+		})
+		if total += states; err != nil {
+			t.Fatal(err)
+		}
+	}
+	if t.Logf("%d states", total); !takenAgain || !confined {
+		t.Errorf("a lost reading is taken again: %v; one that is too old to be in doubt is taken: %v", takenAgain, confined)
+	}
+}
+
 func TestEveryPlantedBugIsFound(t *testing.T) {
 	t.Parallel()
 	for bug := None + 1; bug < Bugs; bug++ {
@@ -92,7 +111,11 @@ func TestEveryPlantedBugIsFound(t *testing.T) {
 			}
 			return err != nil
 		}
-		if !slices.ContainsFunc(worlds(1, bug), isFound) {
+		all := worlds(1, bug, false)
+		if bug > LateIsSaidBeforeTheSeal {
+			all = worlds(0, bug, true)
+		}
+		if !slices.ContainsFunc(all, isFound) {
 			t.Errorf("bug %d is not found", bug)
 		}
 	}

@@ -74,6 +74,7 @@ type machine struct {
 
 	disk     *memdisk.Disk
 	folder   *memdisk.Disk // a merger's
+	volume   uint64        // the id of its disk, if an operator states one
 	capacity float64       // how much work a station can do in a second
 	lost     bool          // nothing will start it again
 	besides  *machine      // had lost data and not yet caught up, when this one was lost
@@ -248,7 +249,7 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 	}
 	m.station, err = station.Open(station.Config{
 		ID: m.self.Station, Env: env, Disk: m.disk, Run: m.self.Run, Log: c.logOf(m), Usage: usage, IndexMemory: 64 << 10,
-		Machine:      hardware.ID{Hardware: c.hardwareOf(m), Boot: m.self.Run}, // Each start is a boot.
+		Machine:      hardware.ID{Hardware: c.hardwareOf(m), Boot: m.self.Run, Volume: m.volume}, // Each start is a boot.
 		HeartbeatNow: func() { attached().HeartbeatNow() }, Nap: sim.NapOf(env),
 	})
 	if err != nil {

@@ -63,6 +63,8 @@ func TestNoReadingIsLostWhileTheWholeClusterIsStoppedForAMinute(t *testing.T) {
 type lateSenders struct {
 	longestDelay reading.Second // the greatest late_s that the city has or will have
 	raisedTo     reading.Second // the greatest that was acknowledged
+	lateness     reading.Second // if it is not 0, no sender is later than this
+	givenUp      view.Span      // the readings of these seconds may be taken again
 	sent         []reading.Reading
 	fates        map[reading.Reading]*fate
 	delayed      map[cellSecond]seenDelayed // by second of arrival
@@ -131,7 +133,7 @@ func (c *cluster) drawLateness() time.Duration {
 	if c.longestDelay == 0 {
 		return 0
 	}
-	return pick(c, 0, c.Between(0, 4*s), c.Between(0, time.Duration(c.longestDelay+2)*s))
+	return pick(c, 0, c.Between(0, 4*s), c.Between(0, time.Duration(cmp.Or(c.lateness, c.longestDelay+2))*s))
 }
 
 // drawGrace returns how long a query waits.
@@ -188,7 +190,9 @@ func (c *cluster) takeLastAcks(from *machine, batch []reading.Reading, statuses 
 
 // noteAck puts a status in the record.
 func (c *cluster) noteAck(from *machine, r reading.Reading, status reading.Status) {
-	if c.wrongClock == nil {
+	if status.Plain() == reading.Saved && c.mayBeTakenAgain(r, status) { // Its first copy may have been told another age.
+		c.tally["readings taken after a give-up"]++
+	} else if c.wrongClock == nil {
 		c.record.AckAt(r, status, c.Millis()+clockSpread.Milliseconds())
 	} else { // A writer whose clock is ahead has sealed seconds that are yet to come.
 		c.record.Ack(r, status)

@@ -129,6 +129,16 @@ var replicationBugs = map[string][]mutants.Bug{
 	"LateReadingsCountOnceWhileShardsMove": {
 		bug("a-former-home-is-not-asked", "station", "func (j *judge) newQuestions(q *delayedBatch) questions {", "return questions{judge: j, batch: q}"),
 	},
+	"TakenOnceLostMachinesAreGivenUp": {
+		bug("the-last-second-in-doubt-is-used", "coordinator/epochs", "first += unused", "first -= unused"),
+		bug("an-epoch-that-was-given-up-is-closed", "model/epoch", "now int64) (changed bool, wait Wait) {", "defer func(was bool) { e.GivenUp = was }(e.GivenUp); e.GivenUp = false"),
+	},
+	"DoubtReachesBackOnlyAsFarAsReadingsAreLate": {
+		bug("a-reach-is-overlooked", "model/epoch", "e.Oldest = from - e.ReachAt(from)", "e.Oldest = from - FreeAge"),
+	},
+	"VolumesThatMoveSettleTheirDoubt/but_not_copies": {
+		bug("a-copy-passes-for-the-volume", "model/epoch", "p.Machine.HasVolumeOf(earlier.Machine)", "moved = sameFolder"),
+	},
 	"RidesOutADistrictsOutage": {
 		bug("one-survivor-is-not-enough", "model/epoch", "func anyStopped(all []testimony) bool {", "return false"),
 	},

@@ -176,6 +176,9 @@ func (n *need) describeGaps(note func(past.Fact)) {
 
 func (n *need) noteDelayed(note func(past.Fact), f past.Fact) {
 	if delayed, taken := f.OfDelayed(&n.job.city.Schedule, n.arrival); taken {
+		if f.Kind == past.Missing {
+			delayed.MaxAge = min(delayed.MaxAge, n.arrival-n.oldestMissing)
+		}
 		note(delayed)
 	}
 }

@@ -20,11 +20,12 @@ type need struct {
 	arrival  reading.Second
 	coverage *coverage.Coverage
 
-	taken   []takenShares
-	home    *frame.Frame   // nil until a frame of the home has come
-	delayed []*frame.Share // from that frame, or from others with further cells
-	denials []denial
-	notYet  bool // a station is going to make a frame of it
+	taken         []takenShares
+	home          *frame.Frame   // nil until a frame of the home has come
+	delayed       []*frame.Share // from that frame, or from others with further cells
+	denials       []denial
+	oldestMissing reading.Second // the missing frames have no readings of any earlier second
+	notYet        bool           // a station is going to make a frame of it
 }
 
 // takenShares are from one frame.

@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
@@ -218,6 +219,9 @@ func (s *Source) endJobs(over func(*job) bool) {
 	s.jobs = slices.DeleteFunc(s.jobs, func(j *job) bool {
 		if j.ended = over(j); j.ended {
 			r := Result{Unheard: s.unheard(j), MayCome: s.mayCome(j)}
+			for n := range j.unmet {
+				n.oldestMissing = s.oldestMissing(n)
+			}
 			s.Env.Background(func() {
 				r.Block = j.block()
 				r.Sketched = slices.DeleteFunc(j.sketched, func(s Sketched) bool { return s.Second >= r.To })
@@ -253,6 +257,16 @@ func (s *Source) mayCome(j *job) bool {
 		}
 	}
 	return false
+}
+
+// oldestMissing returns the oldest second of which the homes' missing frames may have readings, or 0.
+func (s *Source) oldestMissing(n *need) reading.Second {
+	oldest := n.arrival - 1
+	for _, group := range s.View.Homes.At(n.job.Home, n.arrival).AppendTo(nil) {
+		doubt, _ := epoch.DoubtAt(s.View.Groups[group].Epochs, n.arrival)
+		oldest = min(oldest, doubt.Oldest)
+	}
+	return oldest
 }
 
 func (j *job) unmet(yield func(*need) bool) {

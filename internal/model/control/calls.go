@@ -161,6 +161,12 @@ func (c *Client) ChangeCoordinators(ctx context.Context, change api.CoordinatorC
 	return err
 }
 
+// AbandonDisks says that the disks which a station had before its present one will not return.
+func (c *Client) AbandonDisks(ctx context.Context, station string) error {
+	_, err := c.Call(ctx, &Request{AbandonDisks: &station})
+	return err
+}
+
 // Forget removes a node from the directory. It returns ErrConflict while the node runs or has work.
 func (c *Client) Forget(ctx context.Context, node string) error {
 	_, err := c.Call(ctx, &Request{Forget: &node})

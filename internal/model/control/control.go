@@ -100,6 +100,8 @@ type Request struct {
 	Undrain *string `cbor:",omitempty"`
 	Remove  *string `cbor:",omitempty"`
 	Forget  *string `cbor:",omitempty"`
+	// AbandonDisks names a station whose earlier disks will not return.
+	AbandonDisks *string `cbor:",omitempty"`
 
 	ChangeCoordinators *api.CoordinatorChange `cbor:",omitempty"`
 }
@@ -108,7 +110,7 @@ type Request struct {
 func (r *Request) Writes() bool {
 	return len(r.PutQueries) > 0 || len(r.DeleteQueries) > 0 || len(r.ReleaseDeleted) > 0 || r.PutNetwork != nil || r.DeleteNetwork != nil ||
 		r.WriteRecord != nil || r.DutyWrite != nil || r.RevokePerson != "" || r.SetTimeZone != "" || r.Finalize != 0 || r.Audit != nil ||
-		r.Drain != nil || r.Undrain != nil || r.Remove != nil || r.Forget != nil || r.ChangeCoordinators != nil || r.Ban != nil || r.Mask != nil || r.RaiseLate > 0 || r.Succession != nil || r.SkipKeys || r.MasksAgreed != 0
+		r.Drain != nil || r.Undrain != nil || r.Remove != nil || r.Forget != nil || r.AbandonDisks != nil || r.ChangeCoordinators != nil || r.Ban != nil || r.Mask != nil || r.RaiseLate > 0 || r.Succession != nil || r.SkipKeys || r.MasksAgreed != 0
 }
 
 // A QueryRef names a query by the id that its user chose and by a key that it has had since it was registered.

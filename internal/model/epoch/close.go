@@ -23,6 +23,7 @@ const (
 	ForMergers  Wait = "a merger has not said what it has seen"
 	ForCopy     Wait = "the last entries are being copied to a second disk"
 	ForNewerLog Wait = "the members' logs lack seconds that were sealed"
+	ForNothing  Wait = "an operator has given it up"
 )
 
 // Close takes the next step in closing a fenced epoch, and says whether that changed the row. It first chooses a log, as
@@ -32,6 +33,8 @@ const (
 func (e *Epoch) Close(replies []Reply, mergersHeard bool, now int64) (changed bool, wait Wait) {
 	if e.Closed {
 		return false, ""
+	} else if e.GivenUp {
+		return false, ForNothing
 	}
 	all := e.testimonies(replies)
 	e.recall(all)

@@ -62,7 +62,9 @@ func (p Process) Succeeds(earlier Process, fate machine.Fate) (ended, disk bool)
 	sameFolder := p.Folder == earlier.Folder
 	// Only 0.8.0 ran stations without a hardware id, and an upgrade from it stops all nodes.
 	upgraded := earlier.Machine.Hardware == 0 && sameFolder && p.Machine.AnotherBoot(earlier.Machine)
-	if upgraded || fate == machine.Left || p.Machine.ProvesEnded(earlier.Machine) {
+	// A snapshot may have been given the volume's id. If it is marked as restored, it has another folder.
+	moved := sameFolder && p.Machine.HasVolumeOf(earlier.Machine)
+	if upgraded || moved || fate == machine.Left || p.Machine.ProvesEnded(earlier.Machine) {
 		return true, sameFolder
 	}
 	return fate == machine.Gone, false
@@ -135,6 +137,17 @@ type Epoch struct {
 	Closed bool `cbor:",omitempty"`
 	// Lost tells the archive not to wait for the close, since all the evidence is in and does not allow one. New evidence undoes it.
 	Lost bool `cbor:",omitempty"`
+
+	// Reaches let its writers log old readings. One is added only while the epoch is not Frozen.
+	Reaches []Reach `cbor:",omitempty"`
+	// Oldest, if it is not 0, is the oldest second of which a reading may have arrived after the record.
+	Oldest reading.Second `cbor:",omitempty"`
+	// Abandoned has, by seat, an operator's word that the member's disk will not return.
+	Abandoned []bool `cbor:",omitempty"`
+	// LastUnused says that the next epoch was opened a second later than it had to be. So no pair has marked the second before End.
+	LastUnused bool `cbor:",omitempty"`
+	// GivenUp says that the epoch will never be closed. It is never undone.
+	GivenUp bool `cbor:",omitempty"`
 }
 
 // Homes returns, in order, the shards of which the group is the home in every second of the epoch.

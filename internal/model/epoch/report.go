@@ -57,6 +57,7 @@ type Report struct {
 	Sealed reading.Second `cbor:",omitempty"` // a spare's does not rise
 	Mark   reading.Second `cbor:",omitempty"` // of a writer, as far as its pair has synced it
 	Links  []Link         `cbor:",omitempty"` // at the last two multiples of RecordPeriod, and at the epoch's last second
+	Reach  reading.Second `cbor:",omitempty"` // of a writer: the greatest age that it has lately wanted to log, if that is over FreeAge
 
 	Evidence *Evidence `cbor:",omitempty"` // once the process has seen that the epoch is fenced
 }

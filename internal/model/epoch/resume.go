@@ -99,5 +99,6 @@ func (e *Epoch) resume(replies []Reply, holders [Copies]Process, sealed Link) {
 		e.End = min(cmp.Or(e.End, c.End), c.End)
 	}
 	e.Members, e.Resumed, e.Frozen, e.Fenced, e.Lost = members, r, false, false, false
+	e.LastUnused, e.Oldest, e.Abandoned = false, 0, nil
 	e.Copy, e.Excused, e.Witnesses, e.Newest = nil, nil, nil, Holder{}
 }

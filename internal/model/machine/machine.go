@@ -11,6 +11,7 @@ type ID struct {
 	Boot     uint64 `cbor:",omitempty"` // the running kernel
 	Socket   uint64 `cbor:",omitempty"` // the port that the process has bound, in one network of that kernel
 	Lock     uint64 `cbor:",omitempty"` // the folder that the process has locked, as that kernel knows it; a copy has another
+	Volume   uint64 `cbor:",omitempty"` // --volume-id, and the folder as its file system knows it; a copy of its files has another
 
 	Processes uint64 `cbor:",omitempty"` // the part of that kernel in which PID names this process
 	PID       int    `cbor:",omitempty"` // not a hash
@@ -27,6 +28,9 @@ func (id ID) ProvesEnded(earlier ID) bool {
 	sameMachine := same(id.Hardware, earlier.Hardware) || earlier.PID == 0 && same(id.Default, earlier.Hardware)
 	return same(id.Socket, earlier.Socket) || same(id.Lock, earlier.Lock) || sameMachine && id.AnotherBoot(earlier)
 }
+
+// HasVolumeOf reports whether a process has the volume of an earlier one, which can then sync nothing more, even if it still runs.
+func (id ID) HasVolumeOf(earlier ID) bool { return id.Volume != 0 && id.Volume == earlier.Volume }
 
 // AnotherBoot reports whether two processes are known to have run under different kernels.
 func (id ID) AnotherBoot(other ID) bool {

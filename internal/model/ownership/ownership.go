@@ -27,6 +27,9 @@ const NotTaken reading.Status = 0x81
 // BySecond is the status of a reading in a delayed batch that must wait, or be looked up. Its router sends it again, in a batch of its own second.
 const BySecond reading.Status = 0x82
 
+// MayBeLost is NotTaken from a former home that has given up some seconds in which it may have saved the reading.
+const MayBeLost reading.Status = 0x83
+
 // A Transfer gives some slots of a cell to a group other than the cell's home, for the seconds [From, Until).
 // Both groups keep a copy, and either may learn of the start or the end later than the other.
 type Transfer struct {

@@ -40,18 +40,14 @@ func (g Group) IsEmptyThroughout(first, last reading.Second) bool {
 
 // AwaitsEpoch reports whether an epoch that has stopped may yet settle any of the seconds from first through last.
 func (g Group) AwaitsEpoch(first, last reading.Second) bool {
-	return slices.ContainsFunc(g.Epochs, func(e epoch.Epoch) bool {
-		if e.Closed || e.Lost || !e.Frozen && e.End == 0 {
-			return false
-		}
-		from := max(first, e.First, e.Record.Second+1)
-		for _, earlier := range g.Epochs {
-			if earlier.Number < e.Number { // A pending epoch has no First.
-				from = max(from, earlier.First, earlier.Record.Second+1)
+	for i := range g.Epochs {
+		if e := &g.Epochs[i]; !e.Closed && !e.Lost && (e.Frozen || e.End != 0) {
+			if from := max(first, epoch.FirstUnrecorded(g.Epochs[:i+1])); from <= last && (e.End == 0 || from < e.End) {
+				return true
 			}
 		}
-		return from <= last && (e.End == 0 || from < e.End)
-	})
+	}
+	return false
 }
 
 // Frameless yields the seconds that closed epochs have left without frames. They include all for which IsEmpty is true.

@@ -27,6 +27,11 @@ func machineID(o Options, l net.Listener, locked *os.File) (id machine.ID) {
 	if o.MachineID != "" {
 		id.Hardware, id.Default = hash(o.MachineID), id.Hardware
 	}
+	var folder syscall.Stat_t
+	hasFolder := syscall.Fstat(int(locked.Fd()), &folder) == nil
+	if o.VolumeID != "" && hasFolder {
+		id.Volume = hash(o.VolumeID, folder.Ino, createdAt(locked))
+	}
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err == nil || o.BootID != "" {
 		id.Boot = hash(boot, o.BootID)
@@ -40,8 +45,7 @@ func machineID(o Options, l net.Listener, locked *os.File) (id machine.ID) {
 	if processes, err := os.Readlink("/proc/self/ns/pid"); err == nil {
 		id.Processes, id.PID = hash(boot, o.BootID, processes), os.Getpid()
 	}
-	var folder syscall.Stat_t
-	if syscall.Fstat(int(locked.Fd()), &folder) == nil {
+	if hasFolder {
 		id.Lock = hash(boot, folder.Dev, folder.Ino)
 	}
 	return id
@@ -99,11 +103,11 @@ func networkCardID(folder string) string {
 const onlyMachine = 1
 
 var errNoMachineID = errors.New("this machine has no readable firmware UUID and no network card with its maker's address, so after a power cut " +
-	"this station could not be told from a copy of it, and would lose readings: give --machine-id a value that no other machine has, and that is not copied with the disk")
+	"this station could not be told from a copy of it, and would lose readings: give --machine-id a value that no other machine has, and that is not copied with the disk, or give --volume-id")
 
 // identify makes sure that a station can prove a reboot. Otherwise its disk would be no evidence after a power cut.
 func (p *Process) identify() error {
-	if p.Self.Role != view.Station || p.MachineID.Hardware != 0 {
+	if p.Self.Role != view.Station || p.MachineID.Hardware != 0 || p.MachineID.Volume != 0 {
 		return nil
 	}
 	addresses := append(slices.Collect(maps.Values(p.options.Coordinators)), p.Self.Address)

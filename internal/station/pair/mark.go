@@ -46,16 +46,23 @@ func (m *Member) gatherNotes(want reading.Second) reading.Second {
 		m.note = want
 		m.touch()
 	}
-	all := m.synced.note
 	for seat := range m.row.Members {
-		if seat == m.seat {
-			continue
-		}
-		if all = min(all, m.writing.notes[seat]); m.writing.notes[seat] < want {
+		if seat != m.seat && m.writing.notes[seat] < want {
 			msg := m.message(kindNote)
 			msg.mark = want
 			msg.link, _ = m.log.linkAt(m.final)
 			m.send(seat, msg)
+		}
+	}
+	return m.Noted()
+}
+
+// Noted returns the newest second of which a writer knows all members to have synced a note.
+func (m *Member) Noted() reading.Second {
+	all := m.synced.note
+	for seat := range m.row.Members {
+		if seat != m.seat {
+			all = min(all, m.writing.notes[seat])
 		}
 	}
 	return all

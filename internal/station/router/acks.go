@@ -70,6 +70,7 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 	for i, status := range ack.Statuses {
 		switch {
 		case status.Age() > 0 && status.Age() <= schedule.MaxDelay, status == ownership.NotTaken:
+		case status == ownership.MayBeLost && b.through != 0:
 		case status == reading.Expired && !b.lent && !r.isAtHome(b, i): // The second may have had a longer late_s at its owner.
 			ack.Statuses[i] = ownership.NotOwner
 		case status > reading.Expired && status != ownership.NotOwner && (status != ownership.BySecond || !b.delayed):

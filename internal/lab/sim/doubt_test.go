@@ -1,0 +1,226 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/memdisk"
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// In these scenarios the machines of two members are lost. Their seconds in doubt are confined, given up, or settled by volumes that move.
+
+// mayBeTakenAgain reports whether a status may be of a second copy, which no complete answer counts.
+func (c *cluster) mayBeTakenAgain(r reading.Reading, status reading.Status) bool {
+	return c.givenUp.From <= r.Second() && r.Second() <= c.givenUp.Through && r.Second()+status.Age() > c.givenUp.Through
+}
+
+// beginLateFeed starts a city of at least six stations with a long late_s, and returns a query over all of it.
+func (c *cluster) beginLateFeed(late int, lateness reading.Second) *query {
+	c.changeCity(func(f *city.File) { f.RetentionS, f.GraceMS, f.ResendHorizonS, f.HistoryBinS = 3600, 500, 60, int(binS) })
+	for len(c.all(view.Station)) < 6 {
+		c.start(c.add(view.Station))
+	}
+	c.useLate(late)
+	c.lateness = lateness
+	c.settle()
+	c.Every(4*trafficTick, c.drive)
+	return c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 150, RefreshS: 5, PatienceS: new(2.0)}, 0)
+}
+
+// losePair cuts the power of two of the first cell's members. In some seeds they first go on for a while, in touch with the mergers alone.
+func (c *cluster) losePair() (pair []*machine) {
+	pair = c.firstMembers()[:2]
+	if c.seed%2 == 0 {
+		c.announce("%v reach only each other and the mergers", names(pair...))
+		mergers := names(c.all(view.Merger)...)
+		links := func(from, to string) bool {
+			return sim.Around(names(pair...)...)(from, to) && !slices.Contains(mergers, from) && !slices.Contains(mergers, to)
+		}
+		defer c.Impair(links, sim.Conditions{Cut: true})()
+		c.Run(25 * s)
+	}
+	c.announce("%v lose power", names(pair...))
+	c.powerOff(pair...)
+	for _, m := range pair {
+		m.lost = true
+	}
+	return pair
+}
+
+// epochsInDoubt returns those of all groups.
+func (c *cluster) epochsInDoubt() (all []*epoch.Epoch) {
+	for id := range city.GroupID(len(c.all(view.Station))) {
+		all = slices.AppendSeq(all, c.view.Groups[id].Closing)
+	}
+	return all
+}
+
+// demandTaken requires a new reading of a second to be saved, in each cell. A sender may have to try a few times.
+func (c *cluster) demandTaken(second reading.Second, at *machine) {
+	var batch []reading.Reading
+	for range 40 {
+		r := c.anyReading()
+		r.Time = second.Millis()
+		batch = append(batch, r)
+		c.record.Ack(r, reading.Unknown)
+	}
+	for try := 0; len(batch) > 0 && try < 5; try++ {
+		offered := batch
+		at.Do(func(now node.Now) {
+			at.station.Offer(now, offered, func(statuses []reading.Status) { batch = c.takeAcks(at, offered, statuses, false) })
+		})
+		c.Run(replyTimeout)
+	}
+	if len(batch) > 0 {
+		c.violation("%d readings of second %.0f are not taken", len(batch), atSecond(second))
+	}
+}
+
+func atSecond(second reading.Second) float64 { return at(second.Millis()) }
+
+func TestLateReadingsAreTakenOnceLostMachinesAreGivenUp(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 12, func(c *cluster) {
+		c.beginLateFeed(300, 20)
+		c.Run(40 * s)
+		lostAt := c.Second()
+		pair := c.losePair()
+		survivor := without(c.all(view.Station), pair...)[0]
+		c.Run(45 * s)
+		for _, e := range c.epochsInDoubt() {
+			c.givenUp = view.Span{From: lostAt - 300, Through: max(c.givenUp.Through, e.End-1)}
+		}
+		c.disksLost = true
+		disks := []*memdisk.Disk{pair[0].disk, pair[1].disk}
+		for _, m := range pair {
+			word := control.Request{Forget: &m.Name}
+			if m.lost = c.seed%3 != 0; !m.lost {
+				c.startOn(m, m.Name+"'", memdisk.New(c.Random.Uint64()))
+				c.Run(5 * s)
+				word = control.Request{AbandonDisks: &m.Name}
+			}
+			if slices.ContainsFunc(c.epochsInDoubt(), func(e *epoch.Epoch) bool { return e.GivenUp }) {
+				c.violation("an epoch is given up without a word about %s", m.Name)
+			}
+			c.call(word, func(reply *control.Reply) {
+				if reply.Failure != nil {
+					c.violation("the word about %s is refused: %v", m.Name, reply.Failure)
+				}
+			})
+			c.Run(3 * s)
+		}
+		c.demandTaken(lostAt-10, survivor)
+		c.demandTaken(lostAt+5, survivor)
+		for _, r := range c.sent { // as a source that rewinds
+			if lostAt-3 <= r.Second() && r.Second() < lostAt+8 {
+				c.send(survivor, []reading.Reading{r}, false)
+			}
+		}
+		c.Run(10 * s)
+		if c.seed%4 < 2 {
+			c.announce("the lost machines return after all")
+			for i, m := range pair {
+				c.powerOff(m)
+				m.lost = false
+				c.startOn(m, m.Name, disks[i])
+			}
+			c.Run(20 * s)
+		}
+		q := c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 60, RefreshS: 1, PatienceS: new(3.0), GraceMS: int(c.times().GraceMS(c.Second() - lostAt - 35))}, lostAt+30)
+		c.Run(8 * s)
+		c.demandComplete(c.Second() - 5)
+		c.audit()
+		for _, sub := range c.subscribers {
+			if got := sub.got[q]; sub.subscribesTo(q) && (len(got) == 0 || got[0].Status != api.Incomplete) {
+				c.violation("a window that was given up is answered: %+v", got)
+			}
+		}
+	}, []string{"readings taken after a give-up", "coordinator: giving up the seconds that are in doubt"})
+}
+
+func TestDoubtReachesBackOnlyAsFarAsReadingsAreLate(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 6, func(c *cluster) {
+		c.useStore()
+		q := c.beginLateFeed(600, []reading.Second{20, 200, 200}[c.seed%3])
+		c.Run(330 * s)
+		alone := c.seed%3 == 2
+		if alone {
+			start := c.stopCoordinators()
+			c.Run(25 * s)
+			c.demandTaken(c.Second()-320, c.all(view.Station)[0])
+			c.After(s, start)
+		}
+		lostAt := c.Second()
+		pair := c.losePair()
+		c.Run(100 * s)
+
+		sure := lostAt - epoch.FreeAge - 15
+		if c.lateness > epoch.FreeAge {
+			sure = lostAt - c.lateness*5/4 - 15
+		}
+		for _, e := range c.epochsInDoubt() {
+			if alone != (e.Oldest == 0) && e.First != 0 {
+				c.violation("the doubt of epoch %v reaches back to second %.0f", e.ID, atSecond(e.Oldest))
+			}
+		}
+		if !alone {
+			c.demandTaken(sure, without(c.all(view.Station), pair...)[0])
+		}
+		c.Run(60 * s)
+		r := api.HistoryRequest{FromMS: q.row.FirstBin(binS).Millis(), ToMS: ((c.Second() - 60) / binS * binS).Millis(), StepS: int64(binS)}
+		for _, a := range c.auditHistory(q, r) {
+			if old := a.EndMS <= sure.Millis(); !alone && old && a.Status == api.Incomplete {
+				c.violation("the bin that ends at %.0f is incomplete", at(a.EndMS))
+			} else if !alone && old && a.CutoffMS > (lostAt+60).Millis() {
+				c.tally["old bins that are complete beyond the doubt"]++
+			}
+		}
+		c.audit()
+	}, []string{"old bins that are complete beyond the doubt"})
+}
+
+// moveVolumes starts some members on other machines. Their processes are cut off together, and go on. With copies, so do their disks.
+func (c *cluster) moveVolumes(members int, copies bool) {
+	for i, m := range c.all(view.Station) {
+		m.volume = uint64(1 + i)
+	}
+	c.settle()
+	c.Run(c.Between(2*s, 6*s))
+	moved := c.someMembers()[:members]
+	c.announce("the volumes of %v move; as copies: %v", names(moved...), copies)
+	sim.Isolate(hostsOf(moved)...)
+	movedAt := c.Second()
+	for _, m := range moved {
+		c.Run(c.Between(0, 2*s))
+		old, volume := m.station, c.copyOfFolder(m)
+		if copies {
+			m.volume += 100
+		} else {
+			m.disk.CutAfter(0)
+		}
+		c.startOn(m, m.Name+"'", volume)
+		c.Every(trafficTick, func() { c.offerOnce(m.DoSuperseded, old, c.anyReading()) })
+	}
+	c.Run(30 * s)
+	for second := movedAt - 3; second < movedAt+10 && !copies; second++ {
+		c.demandComplete(second)
+	}
+}
+
+func TestVolumesThatMoveSettleTheirDoubt(t *testing.T) {
+	checkCountsOfEach(t, 6, map[string]func(*cluster){
+		"two":            func(c *cluster) { c.moveVolumes(2, false) },
+		"three":          func(c *cluster) { c.moveVolumes(3, false) },
+		"but not copies": func(c *cluster) { c.disksLost = true; c.moveVolumes(2, true); c.Run(10 * time.Second) },
+	})
+}
