@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/backfill"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -190,6 +191,22 @@ func TestAMemberThatLeftBeforeTheMergerStartedIsRefusedButNotReported(t *testing
 	w.change(&view.Update{})
 	w.run(1)
 	w.wantComplete(r, 0, 10, normal)
+	if n := testutil.ToFloat64(w.hosts["a"].merger.metrics.rejected.WithLabelValues("foreign")); n > 0 {
+		t.Errorf("%v frames were reported as foreign", n)
+	}
+}
+
+func TestAFrameFromBeforeAGroupsEpochsIsRefusedButNotReported(t *testing.T) {
+	t.Parallel()
+	w := newHarness(t, options{})
+	row := w.view.Groups[0]
+	row.Epochs = []epoch.Epoch{{First: origin - 100}}
+	w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{0: row}}})
+	w.run(3)
+	w.send("station-1", "a", &wire.Delivery{Group: 0, Frame: w.emptyFrame(0, origin-101)})
+	w.run(5)
+	w.change(&view.Update{})
+	w.run(1)
 	if n := testutil.ToFloat64(w.hosts["a"].merger.metrics.rejected.WithLabelValues("foreign")); n > 0 {
 		t.Errorf("%v frames were reported as foreign", n)
 	}

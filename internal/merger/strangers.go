@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -21,10 +22,10 @@ type suspicion struct {
 	since time.Duration
 }
 
-func (m *Merger) suspect(now node.Now, from string, group city.StationID) {
+func (m *Merger) suspect(now node.Now, from string, group city.StationID, second reading.Second) {
 	if _, already := m.suspects[from]; from == m.partner.name {
 		m.rejections.foreign(now, from, group) // it has relayed a frame that was not of the group that its message named
-	} else if !already {
+	} else if epochs := m.view.Groups[group].Epochs; !already && (len(epochs) == 0 || second >= epochs[0].First) { // The row has forgotten the members of older seconds.
 		m.suspects[from] = suspicion{group, now.Mono}
 	}
 }
