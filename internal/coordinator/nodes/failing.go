@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -93,7 +94,7 @@ func (r *Registry) inSyncAnywhere(now node.Now) map[city.StationID]bool {
 			continue
 		}
 		for _, s := range g.Members {
-			if !slices.Contains(leader.Members, s) && isAboutToJoin(g, s) {
+			if !slices.Contains(leader.Members, s) && (isAboutToJoin(g, s) || r.awaitsFirstEpoch(now, g, s)) {
 				continue
 			}
 			own := r.Report(now, s, id)
@@ -109,6 +110,14 @@ func (r *Registry) inSyncAnywhere(now node.Now) map[city.StationID]bool {
 func isAboutToJoin(g view.Group, id city.StationID) bool {
 	n := len(g.Epochs)
 	return n > 0 && !g.Epochs[n-1].Frozen && g.Epochs[n-1].Seat(id) >= 0
+}
+
+// awaitsFirstEpoch reports whether a station has just started, and no epoch of a group has named its process yet. A stand-in may have its seat
+// in a hand-over that has to end first.
+func (r *Registry) awaitsFirstEpoch(now node.Now, g view.Group, id city.StationID) bool {
+	m := r.ByID[id]
+	namesIt := func(e epoch.Epoch) bool { return e.Seat(id) >= 0 && e.Members[e.Seat(id)].Run == m.Run }
+	return m != nil && m.Alive(now) && now.Mono-m.AliveSince < minHealthyFor && !slices.ContainsFunc(g.Epochs, namesIt)
 }
 
 func (m *Member) diskFails() bool { return m.Load != nil && m.Load.DiskFails }

@@ -416,3 +416,24 @@ func TestAMemberThatHasRestartedBesideADeadOneStopsForItsReplacement(t *testing.
 		})
 	}, nil)
 }
+
+func TestAStationThatReturnsDuringAHandOverToItsStandInKeepsItsSeats(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 8, func(c *cluster) {
+		c.replaceAfter = 8 * s
+		c.changeCity(func(f *city.File) { f.GraceMS = 3000 })
+		for len(c.all(view.Station)) < 5 {
+			c.start(c.add(view.Station))
+		}
+		c.settle()
+		c.Run(10 * s)
+		m := c.firstMembers()[0]
+		start := crash(c, m)
+		c.Run(c.Between(5*s, 7*s))
+		start()
+		c.Run(20 * s)
+		if !slices.Contains(c.firstMembers(), m) || c.reported("changing a group") {
+			c.violation("%s has lost a seat", m.Name)
+		}
+	}, nil)
+}
