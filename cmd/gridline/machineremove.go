@@ -74,9 +74,12 @@ func (c *machineRemoveCommand) nodes(ctx context.Context, apiClient *client.Clie
 
 func (c *machineRemoveCommand) check(nodes []api.NodeStatus) error {
 	for _, host := range c.Hosts {
-		if !slices.ContainsFunc(nodes, func(n api.NodeStatus) bool { return n.Machine == host }) {
+		if slices.ContainsFunc(nodes, func(n api.NodeStatus) bool { return n.Machine == host }) {
+			continue
+		} else if !c.Lost || len(nodes) == 0 {
 			return fmt.Errorf("no node is on a machine %q: gridline status --json lists each node's", host)
 		}
+		fmt.Fprintf(os.Stderr, "No node is on %q. Other machines may have taken all of its nodes' names.\n", host)
 	}
 	for _, n := range nodes {
 		if isLostStation(n) && !c.Lost {

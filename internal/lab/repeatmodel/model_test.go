@@ -85,8 +85,10 @@ func TestAReadingIsSavedOnceAndEverySenderIsToldTheSame(t *testing.T) {
 func TestNoAnswerIsWrongBesideAnEpochInDoubt(t *testing.T) {
 	t.Parallel()
 	all, total, takenAgain, confined := worlds(int8(*switches)-1, None, true), 0, false, false
-	for i := 0; i < len(all); i += long.Choose(7, 1) {
-		w := all[i]
+	for i, w := range all {
+		if staysHome := w.Homes == [Seconds]int{} && w.Borrower == Nobody; !staysHome && i%long.Choose(19, 1) != 0 {
+			continue
+		}
 		states, err := explore(w, func(s *State) {
 			lost, later := s.epochs[w.Split], s.epochs[Groups]
 			takenAgain = takenAgain || s.givenUp && lost.durable != 0 && later.durable != 0
