@@ -27,12 +27,15 @@ func (c *Cluster) Duplicate(name string, flags map[string]string) (*Cluster, err
 }
 
 // Reboot has a node's later processes run as if its machine had booted again.
-func (c *Cluster) Reboot(name string) {
+func (c *Cluster) Reboot(name string) { c.SetFlag(name, "--boot-id", rand.Text()) }
+
+// SetFlag gives another value to a flag that a node has, from its next start.
+func (c *Cluster) SetFlag(name, flag, value string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n := c.node(name)
-	if i := slices.Index(n.Argv, "--boot-id"); i >= 0 {
+	if i := slices.Index(n.Argv, flag); i >= 0 {
 		n.Argv = slices.Clone(n.Argv)
-		n.Argv[i+1] = rand.Text()
+		n.Argv[i+1] = value
 	}
 }

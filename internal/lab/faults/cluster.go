@@ -92,7 +92,7 @@ func numbered(role view.Role, count int) (names []string) {
 }
 
 func (o Options) nodeFlags(n cluster.Node) []string {
-	flags := []string{"--machine", n.Name}
+	flags := []string{"--machine", n.Name, "--volume-id", n.Name}
 	switch {
 	case n.Role == view.Coordinator:
 		flags = append(flags, "--replace-after", replaceAfter.String())

@@ -80,6 +80,36 @@ func loseTwoForGood(s *injection) {
 	s.restart(o.down...)
 }
 
+// startOnNewMachines starts some stations that have no power, as if on other hardware.
+func (s *injection) startOnNewMachines(names []string, damage drive.Damage) {
+	for _, name := range names {
+		s.powerOn(name, damage)
+		s.cluster.SetFlag(name, "--machine-id", fmt.Sprint(s.random.Uint64()))
+	}
+	s.restart(names...)
+}
+
+// moveTwoVolumes attaches the disks of two dead members to other machines. That must settle their seconds in doubt.
+func moveTwoVolumes(s *injection) {
+	s.startOnNewMachines(s.loseTwo().down, nil)
+	s.awaitSettledSeconds()
+}
+
+// replaceTwo gives the names of two dead members to new machines with empty disks, and has an operator give the old disks up.
+func replaceTwo(s *injection) {
+	s.auditHistory(s.ctx) // before the history is lost
+	if !s.require(s.awaitRecovery(s.ctx)) {
+		return
+	}
+	o := s.loseTwo()
+	s.vehicles.lostBeforeMS.Store(math.MaxInt64)
+	_ = s.require(s.awaitRecovery(s.ctx, o.down...))
+	s.startOnNewMachines(o.down, drive.Empty)
+	_ = s.operate("machine", "remove", "--replaced", o.down[0], o.down[1]) && s.require(s.awaitRecovery(s.ctx))
+	s.historyMS = time.Now().UnixMilli()
+	s.vehicles.lostBeforeMS.Store(s.historyMS)
+}
+
 // replaceCutOff cuts off two members of a group, which senders still reach. Those
 // must stop acknowledging readings before the next epoch begins. A cut loses nothing, so no status or second is excused.
 func replaceCutOff(s *injection) {

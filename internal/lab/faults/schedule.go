@@ -65,6 +65,8 @@ var toTheCluster = []faultType{
 	{name: "split", execute: split, copies: 3},
 	{name: "lose-two", execute: loseTwo, copies: 3},
 	{name: "lose-two-for-good", execute: loseTwoForGood, copies: 1},
+	{name: "lose-two-volumes-move", execute: moveTwoVolumes, copies: 1},
+	{name: "lose-two-replaced", execute: replaceTwo, copies: 1},
 	{name: "replace-cut-off", execute: replaceCutOff, copies: 1},
 	{name: "dark-third", execute: darken(3), copies: 1},
 	{name: "dark-half", execute: darken(2), copies: 2},

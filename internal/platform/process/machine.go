@@ -39,6 +39,7 @@ func machineID(o Options, l net.Listener, locked *os.File) (id machine.ID) {
 	if err != nil {
 		return id
 	}
+	boot = append(boot, o.BootID...)
 	if network, err := os.Readlink("/proc/thread-self/ns/net"); err == nil {
 		id.Socket = hash(boot, network, l.Addr())
 	}

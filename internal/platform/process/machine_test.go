@@ -110,3 +110,29 @@ func TestAStationWithoutAnIDProvesARebootOrDoesNotStart(t *testing.T) {
 		}
 	}
 }
+
+func TestAVolumeIsKnownOnAnotherMachineButACopyOfItIsNot(t *testing.T) {
+	idAt := func(dir, volume, hardware string) machine.ID {
+		f, err := openFolder(dir, "station-0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer f.close()
+		return machineID(Options{VolumeID: volume, MachineID: hardware, BootID: hardware}, unbound{}, f.dir)
+	}
+	dir, mounted, copied := t.TempDir(), filepath.Join(t.TempDir(), "mounted"), t.TempDir()
+	first := idAt(dir, "v1", "a")
+	if err := errors.Join(os.CopyFS(copied, os.DirFS(dir)), os.Rename(dir, mounted)); err != nil {
+		t.Fatal(err)
+	}
+	if moved := idAt(mounted, "v1", "b"); !moved.HasVolumeOf(first) || moved.ProvesEnded(first) {
+		t.Errorf("the volume itself: %+v, and before %+v", moved, first)
+	}
+	if idAt(copied, "v1", "b").HasVolumeOf(first) || idAt(mounted, "v2", "b").HasVolumeOf(first) || idAt(mounted, "", "b").HasVolumeOf(idAt(mounted, "", "a")) {
+		t.Error("a copy, a clone or a folder without an id passes for the volume")
+	}
+}
+
+type unbound struct{ net.Listener }
+
+func (unbound) Addr() net.Addr { return new(net.TCPAddr) }
