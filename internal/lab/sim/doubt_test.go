@@ -25,7 +25,9 @@ func (c *cluster) mayBeTakenAgain(r reading.Reading, status reading.Status) bool
 
 // beginLateFeed starts a city of at least six stations with a long late_s, and returns a query over all of it.
 func (c *cluster) beginLateFeed(late int, lateness reading.Second) *query {
-	c.changeCity(func(f *city.File) { f.RetentionS, f.GraceMS, f.ResendHorizonS, f.HistoryBinS = 3600, 500, 60, int(binS) })
+	c.changeCity(func(f *city.File) {
+		f.RetentionS, f.GraceMS, f.ResendHorizonS, f.HistoryBinS = 3600, 500, 60, int(binS)
+	})
 	for len(c.all(view.Station)) < 6 {
 		c.start(c.add(view.Station))
 	}
