@@ -75,21 +75,34 @@ func (l *Live) Recycle(in *Increment) {
 	in.Results = nil
 }
 
-// Build builds an increment's panes as quickly as it can.
-func (l *Live) Build(in *Increment) {
+// buildBeside builds a prepared increment, and meanwhile does some work that may change its queries.
+// Each has phases that few goroutines can share, and the other fills those.
+func (l *Live) buildBeside(in *Increment, work func()) {
+	parallel.For(l.config.Workers, 2, func(i int) {
+		if i == 0 {
+			work()
+		} else {
+			l.builder.build(in)
+		}
+	})
+}
+
+// Build builds an increment's panes as quickly as it can, and does some other work beside that.
+func (l *Live) Build(in *Increment, beside func()) {
 	in.Timed = true
 	if len(in.Shares)+len(in.Delayed)+len(in.Reduced) > 0 {
 		in.prepare(l.config.Workers, func(q *query.State) bool { return q.Account.Service() != answer.Prompt || !in.Pending.NeededBy(q) })
 		l.builder.Limits = l.config.limits(slack, true)
-		l.builder.build(in)
+		l.buildBeside(in, beside)
 	} else {
+		beside()
 		in.findMissing(l.config.Workers)
 	}
 }
 
 // BuildEarly builds panes that no answer waits for yet, for those of the queries that are prompt and need the second.
-// The increment that it returns belongs to no span.
-func (l *Live) BuildEarly(s reading.Second, shares, delayed []frame.Share, queries []*query.State) *Increment {
+// It hands the delayed readings to other work beside that. The increment that it returns belongs to no span.
+func (l *Live) BuildEarly(s reading.Second, shares, delayed []frame.Share, queries []*query.State, beside func(delayed []frame.Share)) *Increment {
 	in := &Increment{first: s, Data: pending.Data{Shares: [][]frame.Share{shares}}, Queries: queries, Results: l.results(len(queries))}
 	if len(delayed) > 0 {
 		in.Delayed = []pane.Delayed{{Arrival: s, Shares: delayed}}
@@ -98,7 +111,7 @@ func (l *Live) BuildEarly(s reading.Second, shares, delayed []frame.Share, queri
 		return q.Account.Service() != answer.Prompt || !q.Needs(s)
 	})
 	l.builder.Limits = l.config.limits(earlySlack, false)
-	l.builder.build(in)
+	l.buildBeside(in, func() { beside(delayed) })
 	l.countAhead(s, in)
 	return in
 }

@@ -138,8 +138,8 @@ func (p *Precomputer) Due(built reading.Second) time.Duration {
 }
 
 // Build precomputes the queries' panes from the speculative frames that have arrived, and returns them.
-// The queries must be in order of place, and the slice must not change.
-func (p *Precomputer) Build(queries []*query.State) *build.Increment {
+// The queries must be in order of place, and the slice must not change. It does other work with the delayed readings meanwhile.
+func (p *Precomputer) Build(queries []*query.State, beside func(delayed []frame.Share)) *build.Increment {
 	second := p.next.second
 	p.next.due = 0
 	maps.DeleteFunc(p.built, func(s reading.Second, _ *precomputed) bool { return s < second-pending.LiveSeconds })
@@ -153,7 +153,7 @@ func (p *Precomputer) Build(queries []*query.State) *build.Increment {
 		c.punctual.add(f.Shares, p.territory)
 		c.delayed.add(f.Delayed, p.territory)
 	}
-	c.Increment = p.live.BuildEarly(second, c.punctual.shares, c.delayed.shares, queries)
+	c.Increment = p.live.BuildEarly(second, c.punctual.shares, c.delayed.shares, queries, beside)
 	p.built[second] = c
 	return c.Increment
 }

@@ -1,6 +1,7 @@
 package pane
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -29,7 +30,11 @@ type call struct {
 
 // buildLayer fills the tiles that some subjects use with the readings that pass a filter on attributes, and returns the time that it took.
 func (c *call) buildLayer(subjects []subject, filter reading.Filter) time.Duration {
-	c.filter = filter
+	const leastDivided = 20_000
+	c.filter, c.mostAlone = filter, math.MaxInt
+	if filter == noFilter { // The time of any other is charged to its queries.
+		c.mostAlone = max(leastDivided, c.starts[len(c.shares)]/c.workers)
+	}
 	c.chooseTiles(subjects)
 	var took atomic.Int64
 	parallel.For(c.workers, len(c.roots), func(i int) {

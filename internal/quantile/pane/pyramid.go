@@ -1,6 +1,7 @@
 package pane
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"sort"
@@ -10,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
@@ -22,6 +24,7 @@ type pyramid struct {
 	tiles      []sketch.Run        // by tile; set only for those that are used
 	histograms []*sketch.Histogram // by tile; set only for those whose histogram is used, and worth counting
 	tileShares []interval          // by tile: its shares
+	mostAlone  int                 // readings that one goroutine puts in tiles
 
 	// The shares that have readings, in order of tile. Those of any tile are then consecutive.
 	keys    []uint64 // tile<<32 | index among those given
@@ -58,7 +61,7 @@ type interval struct{ first, last int32 }
 
 func newPyramid(g *grid.Grid) *pyramid {
 	tiles := 2*g.Cells() - 1
-	p := &pyramid{grid: g, Tiling: NewTiling(g), tiles: make([]sketch.Run, tiles), tileShares: make([]interval, tiles)}
+	p := &pyramid{grid: g, mostAlone: math.MaxInt, Tiling: NewTiling(g), tiles: make([]sketch.Run, tiles), tileShares: make([]interval, tiles)}
 	p.uses = make([]use, tiles)
 	p.histograms = make([]*sketch.Histogram, tiles)
 	return p
@@ -158,7 +161,7 @@ func (p *pyramid) build(b subtree, depth int, used bool) contents {
 	var c contents
 	if b.cells() > 1 {
 		first, second := p.split(b)
-		one, other := p.build(first, depth+1, used), p.build(second, depth+1, used)
+		one, other := p.buildHalves(first, second, depth+1, used)
 		if used {
 			c = p.join(one, other, depth, b.first)
 		}
@@ -173,6 +176,16 @@ func (p *pyramid) build(b subtree, depth int, used bool) contents {
 		p.histograms[b.number].Set(run)
 	}
 	return c
+}
+
+// buildHalves builds crowded ones side by side, since all the queries wait for the tile in the middle of the city.
+func (p *pyramid) buildHalves(first, second subtree, depth int, used bool) (one, other contents) {
+	if p.starts[second.last]-p.starts[first.first] <= p.mostAlone {
+		return p.build(first, depth, used), p.build(second, depth, used)
+	}
+	var built [2]contents
+	parallel.For(2, 2, func(i int) { built[i] = p.build([...]subtree{first, second}[i], depth, used) })
+	return built[0], built[1]
 }
 
 func (p *pyramid) joinShares(first, last, depth int) contents {
