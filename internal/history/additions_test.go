@@ -102,6 +102,24 @@ func TestAdoptedBinsNeedAllTheirAdditionsWhateverTheCitysGraces(t *testing.T) {
 	}
 }
 
+// A deleted query is asked about as at the time of its deletion, so this holds for good.
+func TestAnEarlierClustersBinsCountOnlyWhatArrivedBeforeTheirCutoff(t *testing.T) {
+	d := newGracedDay(t, 4)
+	d.times = d.times.Since(reading.SecondOf(binOfWednesday(9).UnixMilli()))
+	for _, c := range []struct {
+		now, bins int
+		count     uint64
+	}{{2, 2, 2}, {3, 2, 4}, {4, 2, 6}, {4, 4, 8}} {
+		a := d.askAt(c.now, c.bins, false)
+		if uint64(a.Count) != c.count || a.CutoffMS != binOfWednesday(c.now).UnixMilli()+500 || a.MayGrow == (c.count == 6) {
+			t.Errorf("%+v: %+v", c, a)
+		}
+	}
+	if a := d.askAt(10, 4, false); a.Status != answer.Incomplete {
+		t.Errorf("with two whose additions never came: %+v", a)
+	}
+}
+
 func TestAPartialStepThatHasNotEndedIsCutOffAtWhatIsWritten(t *testing.T) {
 	a := newGracedDay(t, 4).askAt(3, 12, true)
 	if a.Count != 3+2 || a.Observed != 0.25 || !a.MayGrow || a.CutoffMS != binOfWednesday(3).UnixMilli()+500 {

@@ -221,7 +221,7 @@ func (p *pass) run(ctx context.Context, s source, readingBins chan struct{}) (er
 	var rows chain
 	addRow := p.Masked.leaveOut(func(b *Bin) {
 		if step, selected := p.period.StepOf(b.Start()); selected && b.Start() < p.period.arrivedBefore(step) {
-			rows.next(b, p.period.additionsBeforeMS(step, b.Start()+p.period.bin), p.add)
+			rows.next(b, p.period.additionsBeforeMS(step), p.add)
 		}
 	})
 	for midnight := s.from; midnight < s.to && err == nil; midnight += day {

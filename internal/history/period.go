@@ -161,10 +161,10 @@ func (p *Period) arrivedBefore(step int) reading.Second {
 	return p.times.RecentEnd(end, p.writtenMS) / p.bin * p.bin
 }
 
-// additionsBeforeMS returns the time before which a step counts the additions of the bins up to an end.
-// Bins that take no late readings in this cluster may have an earlier cluster's. They grow no more, so they need them all.
-func (p *Period) additionsBeforeMS(step int, end reading.Second) int64 {
-	if p.times.Final(end, 0) && p.earlier == nil {
+// additionsBeforeMS returns the time before which a step counts the additions.
+// A city without a late_s may have an earlier cluster's. Its cut-offs never move on, so its bins need them all.
+func (p *Period) additionsBeforeMS(step int) int64 {
+	if p.times.Late() == 0 && p.earlier == nil {
 		return math.MaxInt64
 	}
 	return p.arrivedBefore(step).Millis()

@@ -348,6 +348,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [After a move there and back, an archive hid its own readings](a-move-back-hid-an-archives-own-readings.md)
 - [A store that was put back never got the later masks](a-store-that-was-put-back-lacked-later-masks.md)
 - [The bin in which senders move can lack the old cluster's readings](the-bin-of-a-move-lacks-the-old-readings.md)
+- [An earlier cluster's bins counted readings from after their cut-off](earlier-bins-ignored-their-cut-off.md)
 
 ## Crash
 

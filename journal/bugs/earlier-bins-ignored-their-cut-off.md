@@ -1,0 +1,16 @@
+# An earlier cluster's bins counted readings from after their cut-off
+
+Fixed.
+
+**Found by** an independent check on real processes. It deleted a network's query under late readings, moved to a new cluster by `restore`, and compared the history before and after with its own record.
+
+**How it showed.** A segment's bin had 32 readings before the move and 41 after it, with the same `cutoff_ms`. 80 of that bin's 105 segments differed. The query's last two bins, which had been `ok`, were `incomplete`.
+With a `late_s` of six hours that is the last six hours of every deleted query. Standing queries had the wrong count only for the 30 s after the old cluster's end.
+
+**Cause.** [An earlier mend](adopted-bins-lack-their-additions.md) had a bin from before the cluster count all its additions, since the new city may have no `late_s`. But the answer still stated the usual cut-off,
+which for a deleted query stays at its deletion. The additions that were due after the deletion are never written, so those bins waited for ever.
+
+**Fix.** In a city with a `late_s`, such a bin is cut off like any other. A restore raises `late_s` to the backup's, so that covers every move.
+A city without one can have additions only if 0.9.0 copied them there. It still counts them all, and states its usual cut-off; those answers are `final`.
+
+**Test.** `TestAnEarlierClustersBinsCountOnlyWhatArrivedBeforeTheirCutoff` in internal/history.
