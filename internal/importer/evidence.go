@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -22,9 +23,10 @@ type variety struct {
 // headingCounts counts the rows that have a heading, and those whose heading is 0.
 type headingCounts struct{ all, zero float64 }
 
-// writesZeroAtRest reports whether a heading of 0 is far commoner in standing rows than in moving ones.
+// writesZeroAtRest reports whether a heading of 0 is far commoner in standing rows than in moving ones, and by more than chance.
 func (v *variety) writesZeroAtRest() bool {
-	return v.standing.zero/max(v.standing.all, 1) > 1.5*v.moving.zero/max(v.moving.all, 1)
+	expected := v.standing.all * v.moving.zero / max(v.moving.all, 1)
+	return v.standing.zero > max(1.5*expected, expected+4*math.Sqrt(expected))
 }
 
 func (v *variety) note(r *reading.Reading) {

@@ -349,6 +349,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A store that was put back never got the later masks](a-store-that-was-put-back-lacked-later-masks.md)
 - [The bin in which senders move can lack the old cluster's readings](the-bin-of-a-move-lacks-the-old-readings.md)
 - [An earlier cluster's bins counted readings from after their cut-off](earlier-bins-ignored-their-cut-off.md)
+- [By chance an import took every heading of north for none](an-import-took-north-for-none-by-chance.md)
 
 ## Crash
 
