@@ -418,3 +418,34 @@ func TestAnIndexThatIsDamagedOnDiskIsMadeAgain(t *testing.T) {
 		t.Errorf("the damage to %v was not noticed", names)
 	}
 }
+
+func TestReadingsThatComeAfterTheLastCommitAreDelayedAndHoldUpNoSeal(t *testing.T) {
+	for _, grace := range []time.Duration{500 * ms, 150 * ms} {
+		c := newCluster(t, 1, withLate, func(f *city.File) { f.GraceMS = int(grace / ms) })
+		writer := c.members(0)[0]
+		c.Run(5 * sec)
+		var inTime, after []*[]reading.Status
+		c.Every(3*ms, func() {
+			if phase := c.Elapsed() % sec; !c.stopped && phase < grace {
+				result := writer.offer(c.reading(0, c.Millis()-phase.Milliseconds()-1))
+				if phase < grace-30*ms {
+					inTime = append(inTime, result)
+				} else if phase > grace-10*ms {
+					after = append(after, result)
+				}
+			}
+		})
+		c.Tap = func(from, _ string, m wire.Message) {
+			if confirmed, is := m.(*wire.ConfirmFrame); is && confirmed.Group == 0 && c.Elapsed()%sec < grace {
+				t.Errorf("at %v a frame is confirmed before its grace of %v has ended", c.Elapsed(), grace)
+			}
+		}
+		c.Run(10 * sec)
+		c.finish(grace + 20*ms)
+		for want, results := range map[reading.Status][]*[]reading.Status{reading.Saved: inTime, savedDelayed: after} {
+			if i := slices.IndexFunc(results, func(r *[]reading.Status) bool { return asTold((*r)[0]) != want }); i >= 0 || len(results) == 0 {
+				t.Errorf("with a grace of %v, reading %d of %d is not %v", grace, i, len(results), want)
+			}
+		}
+	}
+}

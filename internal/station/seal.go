@@ -21,10 +21,14 @@ const clockRetry = 50 * time.Millisecond
 // the frame as it stands, so that they can begin their work. At the end of the grace it closes the second, and
 // sends the backup a seal. With the reply the frame is final, and the mergers get a confirmation, with any readings that came since.
 // So an answer waits for one round trip, and for no disk.
+//
+// A late feed's readings never pause, so there would always be some to sync at the seal. But a late_s saves those as delayed readings.
+// So the writer then closes the second with its last commit, and has the frame and the confirmation ready when the grace ends.
 type sealing struct {
-	stragglers *stragglers.Watch
-	home       stragglers.Home
-	speculated reading.Second // the newest second whose speculative frame was sent
+	stragglers  *stragglers.Watch
+	home        stragglers.Home
+	speculated  reading.Second // the newest second whose speculative frame was sent
+	closedEarly reading.Second // likewise, that was closed before its grace ended
 	takeover
 	resumedAt time.Duration // when the station last woke too late for a seal
 }
@@ -42,6 +46,33 @@ func (w *writer) speculate(now node.Now) {
 	}
 }
 
+// closeEarly closes the next second at its last commit, unless a reading that misses that would be lost, or is known to be on its way.
+func (w *writer) closeEarly(now node.Now) {
+	s, at := w.station, w.closed+1
+	if at != s.schedule.Sealing() || at != w.speculated || !w.seat.Writing() || now.Mono < w.firstSealAt || w.stragglers.Awaits(at) || w.home.IsSilent() {
+		return
+	}
+	if late, _ := w.group.lateOf(at); late > 0 && w.trustsClock(now) {
+		w.close(now, at)
+		w.closedEarly = at
+	}
+}
+
+// trustsClock is needed because the schedule follows the clocks only from round to round, and one that is fast would make good readings late.
+func (w *writer) trustsClock(now node.Now) bool {
+	confirmed := w.station.host.Clock(now)
+	return w.station.host.ClocksAgree(now, confirmed) && clustertime.Agree(confirmed, w.station.schedule.Clock(now))
+}
+
+func (w *writer) close(now node.Now, through reading.Second) {
+	s := w.station
+	s.router.FlushThrough(now, through, s.view.City.Schedule.Late() > 0)
+	w.closed = through
+	if w.hasQueued(through) {
+		w.commit(now)
+	}
+}
+
 // seal closes the seconds whose grace is over, and seals those that are on both disks. It returns when to look again,
 // unless that is at the schedule's next seal, or when the pair has made progress.
 func (w *writer) seal(now node.Now) time.Duration {
@@ -51,8 +82,7 @@ func (w *writer) seal(now node.Now) time.Duration {
 		if now.Mono < w.firstSealAt {
 			return w.firstSealAt
 		}
-		// The schedule follows the clocks only from round to round, and one that is fast would make good readings late.
-		if confirmed := s.host.Clock(now); !s.host.ClocksAgree(now, confirmed) || !clustertime.Agree(confirmed, clock) {
+		if !w.trustsClock(now) {
 			return now.Mono + clockRetry
 		}
 		if until, hold := w.stragglers.Hold(now, w.closed+1); hold {
@@ -61,15 +91,16 @@ func (w *writer) seal(now node.Now) time.Duration {
 		if until, hold := w.home.Hold(now, w.closed+1); hold {
 			return until
 		}
-		s.router.FlushThrough(now, due, s.view.City.Schedule.Late() > 0)
-		w.closed = due
-		if w.hasQueued(due) {
-			w.commit(now)
-		}
+		w.close(now, due)
 	}
 	for at := w.seat.Closed() + 1; at <= w.closed; at++ {
 		second := w.second(at)
 		if second == nil || !w.seat.Settled(at) {
+			break
+		}
+		if at > s.schedule.Sealable(clock) && at == w.closedEarly {
+			second.Digest()
+			s.delivery.Prepare(w.group.id, second.Frame())
 			break
 		}
 		if !w.observe(now, w.closed) || !w.seat.Settled(at) { // It may have had more to log.

@@ -344,6 +344,13 @@ func (w *writer) roomToSpellOut(at reading.Second) int {
 
 // advance does what is due, and returns when more is.
 func (w *writer) advance(now node.Now) time.Duration {
+	wake := rounds.Never
+	if times := w.station.schedule; w.seat.Epoch().LateS > 0 && w.closed < times.Sealing() {
+		if wake = times.LastCommit(); now.Mono >= wake {
+			wake = rounds.Never
+			w.closeEarly(now)
+		}
+	}
 	// On a machine that is short of CPU every batch is a little late, and a commit for each would make that worse.
 	mayCommit := func() bool { return len(w.pending) == 0 || len(w.queue) >= w.fullCommit || w.blockedAt != 0 }
 	if now.Mono >= w.extraCommitAt && mayCommit() {
@@ -355,7 +362,7 @@ func (w *writer) advance(now node.Now) time.Duration {
 	if now.Mono >= w.delayedAt && len(w.pending) == 0 {
 		w.commitDelayed(now, false)
 	}
-	wake := w.seal(now)
+	wake = min(wake, w.seal(now))
 	if len(w.pending) == 0 {
 		wake = min(wake, w.delayedAt)
 	}

@@ -64,6 +64,7 @@ type group struct {
 	speculative []byte
 	packed      packings            // of that
 	copies      map[string]sentCopy // what each subscriber was sent of it
+	added       *difference         // since then
 
 	stamp  epoch.Stamp // for the next frame
 	finals []*final    // oldest first: those that may yet have to be sent, and the newest
@@ -150,7 +151,7 @@ func (s *Sender) Speculate(now node.Now, id city.StationID, plain []byte) {
 	s.reportBlocked(now, g)
 	s.flush(now, g)
 	g.speculative = plain
-	g.copies = map[string]sentCopy{}
+	g.copies, g.added = map[string]sentCopy{}, nil
 	g.packed = packings{}
 	for _, r := range s.routes(now, g) {
 		if !g.window(r.to).hasRoom(now) {
@@ -304,17 +305,48 @@ func (s *Sender) confirmation(g *group, f *final, r route) *wire.ConfirmFrame {
 		return nil
 	}
 	m := &wire.ConfirmFrame{Group: g.id, Second: second, Sum: sent.sum, Relay: r.relayTo != "", Holdup: f.holdup, Stamp: f.stamp}
-	if bytes.Equal(f.plain, g.speculative) {
-		return m
-	}
-	more, ok := form.Difference(g.speculative, f.plain)
-	if !ok {
+	added := g.differenceOf(f.plain)
+	if !added.ok {
 		return nil
 	}
-	m.More = s.packer.Pack(more, min(sent.form, view.Compact), 0)
+	if added.plain != nil {
+		m.More = added.packed.of(s.packer, added.plain, formOfMore(sent))
+	}
 	// Panes are as small for all the readings as for a few of them.
 	if sent.form == view.Panes && len(m.More) > sent.size {
 		return nil
 	}
 	return m
+}
+
+// A difference is what a frame has beyond the speculative one.
+type difference struct {
+	of     *byte  // the frame's first
+	plain  []byte // nil if they are the same
+	ok     bool   // as from form.Difference
+	packed packings
+}
+
+func (g *group) differenceOf(plain []byte) *difference {
+	if g.added == nil || g.added.of != &plain[0] {
+		g.added = &difference{of: &plain[0], ok: true, packed: packings{}}
+		if !bytes.Equal(plain, g.speculative) {
+			g.added.plain, g.added.ok = form.Difference(g.speculative, plain)
+		}
+	}
+	return g.added
+}
+
+func formOfMore(sent sentCopy) route {
+	return route{GroupSubscription: wire.GroupSubscription{Form: min(sent.form, view.Compact)}}
+}
+
+// Prepare does ahead what it can of the work of Deliver, for a frame of the second of the last speculative one.
+func (s *Sender) Prepare(id city.StationID, plain []byte) {
+	g := s.group(id)
+	for _, merger := range slices.Sorted(maps.Keys(g.copies)) {
+		if added := g.differenceOf(plain); added.ok && added.plain != nil {
+			added.packed.of(s.packer, added.plain, formOfMore(g.copies[merger]))
+		}
+	}
 }

@@ -36,6 +36,8 @@ const (
 	SweepMargin = 150 * time.Millisecond
 	// ExtraCommitWait is how long a batch that cannot wait for a round waits for others.
 	ExtraCommitWait = 10 * time.Millisecond
+	// afterSeal is how long a busy station's further round keeps clear of a seal, which it would hold up.
+	afterSeal = 75 * time.Millisecond
 	// Never is a time on the monotonic clock that does not come.
 	Never = time.Duration(1 << 62)
 )
@@ -95,13 +97,16 @@ func (s *Schedule) FollowHomes() {
 func (s *Schedule) Next(now node.Now, clock int64, busy bool) {
 	s.zero = clock - now.Mono.Milliseconds()
 	s.committedAt = now.Mono
-	interval := s.interval
-	if busy {
-		interval = (interval + 1) / 2
-	}
-	s.CommitAt = s.nextRound(now, s.lead(s.pacer), interval)
-	s.ForwardAt = s.CommitAt - s.forwardMargin()
+	s.CommitAt = s.nextRound(now, s.lead(s.pacer), s.interval)
 	s.NextSeal(now)
+	if busy {
+		further := s.nextRound(now, s.lead(s.pacer), (s.interval+1)/2)
+		if further >= s.ClosingCommit() && further < s.SealAt+afterSeal {
+			further = s.SealAt + afterSeal
+		}
+		s.CommitAt = min(s.CommitAt, further)
+	}
+	s.ForwardAt = s.CommitAt - s.forwardMargin()
 }
 
 // ForwardInTimeFor brings the coming round's first step forward, if a writer commits earlier than this station.
@@ -143,6 +148,14 @@ func (s *Schedule) NextRound(now node.Now, writer city.StationID) time.Duration 
 
 // ClosingCommit returns the time half way from the coming close to its seal.
 func (s *Schedule) ClosingCommit() time.Duration { return s.SealAt - s.closeMargin()/2 }
+
+// LastCommit returns when a writer with a late_s takes the last readings of the coming seal's second. Later ones are saved as delayed readings.
+func (s *Schedule) LastCommit() time.Duration {
+	if s.closeIsRound() {
+		return s.SealAt - time.Duration(s.lead(s.pacer))*time.Millisecond
+	}
+	return s.ClosingCommit()
+}
 
 // closeIsRound reports whether the last round of a second is between its close and its seal.
 func (s *Schedule) closeIsRound() bool {

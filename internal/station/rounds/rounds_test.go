@@ -57,6 +57,15 @@ func TestABusyStationHasARoundBetweenEachTwo(t *testing.T) {
 	}
 }
 
+func TestABusyStationsFurtherRoundKeepsClearOfTheSeal(t *testing.T) {
+	v := square(t)
+	for id := range city.StationID(side * side) {
+		if got := commits(v, id, true); len(got) != 4 || slices.ContainsFunc(got, func(at time.Duration) bool { return at >= 475*ms && at < 575*ms }) {
+			t.Fatalf("station %d commits at %v", id, got)
+		}
+	}
+}
+
 func TestAStationForwardsInTimeForAGroupThatCommitsEarlier(t *testing.T) {
 	s := New(node.Now{Wall: someStart}, square(t), last)
 	if s.ForwardInTimeFor(0); s.ForwardAt != 211*ms-ForwardMargin {

@@ -132,6 +132,7 @@ func (r *Router) hasBurst() bool {
 type Flush uint8
 
 // A round flushes remote groups in its first step, and local ones in its second.
+// All delayed batches go in the first, since their writer may have to search its disk before it can commit them.
 const (
 	flushNone    Flush = iota
 	FlushRemote        // the groups that other stations lead
@@ -225,7 +226,7 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 		if len(q.batches) == 0 {
 			continue
 		}
-		if overdue := r.sendBatches(now, q, &out, flush); overdue || q.leader == "" {
+		if overdue := r.sendBatches(now, q, &out, flush, flush && !local || local && which == FlushRemote); overdue || q.leader == "" {
 			if r.askForLeader(now, q, &out); q.leader == "" {
 				r.wake = min(r.wake, q.askAt)
 			}
@@ -263,7 +264,7 @@ func (r *Router) expire(now node.Now, q *sendQueue) {
 }
 
 // sendBatches puts the batches that are due in the leader's message. It reports whether any ack is overdue.
-func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire.Forward], flush bool) (overdue bool) {
+func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire.Forward], flush, flushDelayed bool) (overdue bool) {
 	queued, room := 0, limits.ForwardQueueBytes
 	if q.leader != r.Self && q.leader != "" {
 		queued = r.Env.Queued(q.leader)
@@ -276,7 +277,7 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 		if b.second > begun {
 			continue
 		}
-		if flush {
+		if b.delayed && flushDelayed || !b.delayed && flush {
 			r.close(b)
 		}
 		if b.stage == sent {

@@ -48,13 +48,16 @@ func (h *Home) NoteLost(peer string) {
 	}
 }
 
+// IsSilent reports whether the home has yet to answer its last ping.
+func (h *Home) IsSilent() bool { return h.Expected && h.heardAt < h.pingedAt }
+
 // Hold reports whether a seal that is due should be put off, and until when.
 func (h *Home) Hold(now node.Now, second reading.Second) (until time.Duration, hold bool) {
 	if second > h.second {
 		h.second, h.until = second, 0
 		clock := h.Schedule.Clock(now)
 		hasSentIt := reading.SecondOf(clock-(now.Mono-h.heardAt).Milliseconds()) > second+1
-		if h.Expected && h.heardAt < h.pingedAt && !hasSentIt {
+		if h.IsSilent() && !hasSentIt {
 			h.Expected, h.until = false, now.Mono+h.Schedule.UntilSeal(second, clock)+homeWait
 		}
 	}

@@ -88,6 +88,9 @@ func (w *Watch) missing(second reading.Second) string {
 	return ""
 }
 
+// Awaits reports whether a second's seal would be held if it were due now.
+func (w *Watch) Awaits(second reading.Second) bool { return w.missing(second) != "" }
+
 // Hold reports whether a seal that is due should be put off, and until when.
 func (w *Watch) Hold(now node.Now, second reading.Second) (until time.Duration, hold bool) {
 	router := w.missing(second)
