@@ -115,6 +115,8 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [A query on a network](network-queries.md) | Mergers read seconds as blocks, match them once in background jobs, and sketch all segments at once. |
 | [History of segments](segment-history.md) | A file for each bin of arrival, in chunks that can be read alone. |
 | [The benchmark of a nation](nation.md) | Suppliers make their own readings, sampled streets are matched again, and the kernel counts the bytes between zones. |
+| [Tags](tags.md) | A tag's number is its name in base 40, so no two collide and no node needs a list. |
+| [The office's tools](office-tools.md) | History's table gets geometry, a Kafka topic is its export's only state, and a question about segments indexes only the streets near them. |
 | [Cohorts](cohorts.md) | Four bits of a hash of the id let a claim be tested without any one vehicle, and give the sampling interval. |
 | [Unequal intervals](unequal-intervals.md) | Connectors measure how often vehicles report, and can thin a feed to one interval. Readings get no weights. |
 | [Evidence of a jam](thin-evidence.md) | What one vehicle's stop can account for is set aside before any claim, and places are ranked by delay. |

@@ -1,56 +1,52 @@
-# A ranking, maps, signing in and an audit log
+# The office's tools: a flat table, Kafka, and questions about segments
 
-An office could not see its worst streets, put figures on its own map, sign in as it does everywhere else, or learn who had changed what.
-Options without figures were reasoned about, and not built.
+**Decision.** No new command. History's table gets geometry, `export` gets a topic as a second destination, and `/v1/ask` takes a network.
 
-## What is worst
+## The problem
 
-The dashboard ranked raw speeds, so a street with a limit of 30 always looked worse than a motorway that crawled at 40.
+A trial as a traffic office found that one percentile took nine dense lines of DuckDB, that the files had no names or geometry, that all streets together
+gave 24 mostly empty `above_…` columns, and that Kafka was only a way in. The archive answered for any polygon, but not for the segments that everything else had come to use.
 
-| figure over the limit | |
-|---|---|
-| The median | Not every query has one, and its band makes the order uncertain. |
-| The mean | It is exact, and every query has it. But streets are weighed by distance, and one where three vehicles in four stand while the rest drive at the limit has a mean at the limit. |
-| **The mean, times the share that moves if it is by distance** | That street gets 0.25. Among moving readings the mean by distance is at least that by time, so the product never overstates a jam. |
+## The flat table
 
-Standstills all get 0. One car at a red light is a standstill too, so they are ordered by their vehicles.
-
-## Ranking a million
-
-An index kept up as answers arrive would tax the main job even when nobody looks. So a request surveys the newest answers, 500 for each hold of the gateway's lock,
-and requests share a survey for nine times as long as it took. The few that are shown are read again, so a jam that has cleared is never shown.
-
-`go test ./internal/gateway/httpapi -run - -bench Ranking`, one run on a busy machine, over HTTP but for the survey. The wait is that of a goroutine that takes the lock every millisecond, as live answers do.
-
-| | 100,000 | a million | p99 wait at a million |
-|---|---|---|---|
-| a survey | 37 ms | 362 ms | 0.11 ms |
-| the worst 20, asked without pause | 2.4 ms | 16 ms | 0.01 ms |
-| all newest answers | 0.21 s | 2.2 s | 0.11 ms |
-| the same as GeoJSON | 0.48 s | 4.8 s | 0.08 ms |
-
-We guessed that letting go of the lock between chunks was enough. The wait was then 1.2 ms, which is about when Go's mutex stops letting a running goroutine go first.
-Yielding after each chunk brought it to 0.11 ms, and a survey of a million went from 349 to 362 ms. The delay of real answers beside a ranking was not measured at a million.
-
-## Signing in
+`gridline history -o` already had a row for each segment and step, with names and whole figures.
 
 | option | |
 |---|---|
-| A trusted proxy's header | The page could no longer move between gateways, and the office would need another server. |
-| The provider's own tokens as bearers | They last minutes, so a provider that is down would soon stop every page, and a gateway that restarts would need its keys. |
-| Signed cookies | They need a shared key and a defence against other sites' requests, and cannot be revoked. |
-| **An ordinary token that expires** | Rights, limits, ownership, revocation and failover exist already. Its record goes to no station. |
+| Document the store's own files | They hold repeats and masked bins, and segments are not in Parquet at all. |
+| A second file of lines, to join on | Two files and a join in QGIS, and the join breaks when the map changes. |
+| **The geometry in each row** | Parquet's compression removes the repeats: the demo's week by hours, 38,304 rows, grew from 1,677 to 1,697 kB, and took 0.89 s for 0.86. |
 
-Gateways keep nothing between the two steps, not even the provider's keys. That costs three more requests for each sign-in, and leaves no cache to go stale.
+Parquet gets Well-Known Binary and the `geo` key, and CSV a column `wkt`, which GDAL finds by its name. The library that encodes both was already linked, by the Parquet writer.
+Shares above each segment's own limit are one column. Queries on areas keep the columns that 0.9.0 gave them.
 
-## The audit log
+DuckDB 1.5.1 reads the column as `GEOMETRY('OGC:CRS84')`, with no extension. GDAL 3.13.2 reads both files. A wrong guess: an empty list of geometry types is allowed,
+but GDAL then calls the layer's type unknown, so the file names them. QGIS itself was not run. Times are from a busy machine.
+
+## Kafka
+
+Answers must be in order, and a restart must miss no window. So the export has to learn where it had got to.
+
+| where that is kept | |
+|---|---|
+| A local file | It is lost with a container, and can be ahead of the topic or behind it. |
+| A consumer group's offsets, or a second topic | More rights, and it needs transactions to agree with the messages. Consumers must then read only what is committed. |
+| The topic's last six minutes | Exact in most cases. But after a long stop, a crash during the first gap notices leaves other queries' last messages out of reach, and their windows are missed without a word. |
+| **The topic, read backwards until each query is found** | Always exact. A part of 1,000 messages doubles each time. The search ends at a query's time of creation, so it reads the whole topic only once, when an old query is newly chosen. |
+
+A network's window may be cut anywhere, and `rows_left` says where. That is the code with which a file is resumed. All of a query's messages go to one partition,
+so its last message tells all. The key has the segment too, so that a compacted topic keeps each segment's newest answer.
+Two exports of one query would repeat each other. A transactional id would fence one, at the cost above.
+
+## Questions about segments
 
 | option | |
 |---|---|
-| A gateway logs each request | To miss nothing it must write before and after, which makes three commits of one. A retry at another gateway is logged twice. |
-| Files in the store of history | A bucket that is down would stop the revocation of a token, or lose its entry. |
-| **The leader writes it with the change** | No further commit, and it knows what really changed. Imports, which the leader does not make, send it a note first. |
+| Count as a backfill does | It indexes the whole map, about 5 s for a million segments, and has its own account of what is missing, by bins. Partial answers, cut-offs and stops would be written twice. |
+| One question for each segment | Each reads and matches its cells again. |
+| **One tally, whose queries are the cells within each segment's reach** | The matcher only says whose a reading is. Masks, late readings, `partial` and `incomplete` are those of any question. |
 
-An import's entries at first named all its queries. A review worked out that a year of 3,200 streets, in 3,400 requests, would write four times what the log keeps. They now name 20.
+A match depends only on the streets within reach. So only the streets that share a cell with a chosen one are indexed.
+In the demo, on a busy machine, seven segments' last 30 s took 0.12 s, two segments' week 0.27 s, and all 228 segments' fortnight 3.1 s. The whole town as one polygon took 2.2 s.
 
-Retention is by size. A limit in days would let one wrong clock empty the log, and the size has to be bounded anyway, since a new leader loads it all.
+A question takes the newest map for all of its period. A cluster without an archive refuses it, since only the archive's reader can match readings outside the mergers.

@@ -90,7 +90,7 @@ func (p prometheus) fills(file string) {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
 	check(p.t, json.Unmarshal([]byte(readText(p.t, "../../deploy/grafana/"+file)), &dashboard))
-	variables := strings.NewReplacer("$__rate_interval", "1m", "$query", ".+", "$percentile", "85", "$unit", "3.6")
+	variables := strings.NewReplacer("$__rate_interval", "1m", "$query", ".+", "$segment", ".*", "$percentile", "85", "$unit", "3.6")
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
 			p.finds(variables.Replace(target.Expr))
