@@ -66,3 +66,17 @@ func TestARankedColumnIsReadBackWhateverItsValuesSizes(t *testing.T) {
 		}
 	}
 }
+
+func TestDistinctValuesComeBackHoweverManyDiffer(t *testing.T) {
+	for _, distinct := range []uint64{1, 100, 3000} {
+		values := make([]uint64, 3000)
+		for i := range values {
+			values[i] = uint64(i) * 7 % distinct * 0x0123456789abcdef
+		}
+		r, got := Reader{Rest: AppendDistinct(nil, values)}, make([]uint64, len(values))
+		size := len(r.Rest)
+		if ReadDistinct(&r, got); !slices.Equal(got, values) || r.Err != nil || len(r.Rest) > 0 || distinct <= 100 && size > 2*len(values) {
+			t.Errorf("%d values that differ take %d bytes, and give %v", distinct, size, r.Err)
+		}
+	}
+}

@@ -7,27 +7,32 @@ import (
 
 // AppendDistinct appends a column of any length whose values are wide, but of which few differ. An empty one takes no bytes.
 //
-// It is stored in chunks of MaxLen. Each has the number of the values that no earlier chunk had, those as varints,
+// It is stored in chunks of MaxLen. Each has a number of values to be listed, those as varints,
 // and a column of each value's place among all that have been listed.
 func AppendDistinct[T ~uint64](b []byte, values []T) []byte {
 	if len(values) == 0 {
 		return b
 	}
-	places := map[T]uint32{}
+	// A map took six times as long as all the rest of a frame's compression. Where this table is crowded, a value is just listed again.
+	const tableBits, probes, odd = 9, 4, 0x9e3779b97f4a7c15
+	var table [1<<tableBits + probes]uint32 // a place plus 1
 	var column Column
-	var added [MaxLen]T
+	listed := make([]T, 0, MaxLen)
 	for chunk := range slices.Chunk(values, MaxLen) {
-		news := added[:0]
+		before := len(listed)
 		for i, v := range chunk {
-			place, listed := places[v]
-			if !listed {
-				place = uint32(len(places))
-				places[v], news = place, append(news, v)
+			at := uint64(v) * odd >> (64 - tableBits)
+			for last := at + probes - 1; at < last && table[at] != 0 && listed[table[at]-1] != v; {
+				at++
 			}
-			column[i] = place
+			if table[at] == 0 || listed[table[at]-1] != v {
+				listed = append(listed, v)
+				table[at] = uint32(len(listed))
+			}
+			column[i] = table[at] - 1
 		}
-		b = append(b, byte(len(news)))
-		for _, v := range news {
+		b = append(b, byte(len(listed)-before))
+		for _, v := range listed[before:] {
 			b = binary.AppendUvarint(b, uint64(v))
 		}
 		b = Append(b, column[:len(chunk)])

@@ -19,7 +19,8 @@ import (
 //	columns: the gaps between speeds, and the ages, in chunks of bitpack.MaxLen; tags as bitpack.AppendDistinct, and the others as bitpack.AppendEven makes them
 
 // rotatedShapes is no cell. Frames that were stored before it spend five bytes on a shape with a flag.
-const rotatedShapes, shapeFlags = 1 << 32, 3
+// A share with tags still does, since a third low bit would cost every other share.
+const rotatedShapes, shapeFlags = 1 << 32, 2
 
 // Compress appends to dst the compressed form of an encoded frame. Peek can read that too.
 func Compress(dst, encoded []byte) ([]byte, error) {

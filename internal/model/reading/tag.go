@@ -118,6 +118,12 @@ func (s Tags) Has(t Tag) bool {
 	return tagAt(sorted, first) == t
 }
 
+// Range returns the least and the greatest tag of a set that is not the zero one. It rules out most others far sooner than Has.
+func (s Tags) Range() (least, greatest Tag) {
+	sorted := s.sorted.Value()
+	return tagAt(sorted, 0), tagAt(sorted, len(sorted)/8-1)
+}
+
 // Names returns the arguments of TagsOf: each once, in small letters, and the shorter first.
 func (s Tags) Names() (names []string) {
 	for i := 0; !s.IsZero() && i < len(s.sorted.Value())/8; i++ {

@@ -59,8 +59,9 @@ func (m *Match) counts(a reading.Attributes, x, y uint16, box *timebox.Box) bool
 func (m *Match) Append(list []reading.Speed, s *frame.Share, tags reading.Tags) []reading.Speed {
 	speeds, attributes := s.Speeds, s.Attributes
 	if !tags.IsZero() {
+		least, greatest := tags.Range()
 		for i, tag := range s.Tags {
-			if tags.Has(tag) && (m.classes == 0 || m.maybe(s.AttributesAt(i)) == 1) {
+			if tag-least <= greatest-least && tags.Has(tag) && (m.classes == 0 || m.maybe(s.AttributesAt(i)) == 1) {
 				list = append(list, speeds[i])
 			}
 		}

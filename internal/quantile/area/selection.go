@@ -82,15 +82,18 @@ func (s *Selection) byTags(c Clip, share *frame.Share, first, end int, f *readin
 	list := frame.Share{Speeds: share.Speeds[first:end], X: share.X[first:end], Y: share.Y[first:end]}
 	if len(share.Tags) > 0 || v != reading.Passes {
 		start := len(s.marked)
-		s.marked = slices.Grow(s.marked, end-first+batch)
-		for i := first; i < end; i++ {
-			a, class := share.AttributesAt(i), reading.Other
-			if f.Judge(a.Class(), share.TagAt(i)) == v {
-				class = mark
-			}
-			s.marked = append(s.marked, reading.AttributesOf(a.Heading(), class))
-		}
+		s.marked = append(s.marked, make([]reading.Attributes, end-first)...)
 		list.Attributes = s.marked[start:]
+		least, greatest := f.Tags.Range()
+		for i := range list.Attributes {
+			tag := share.TagAt(first + i)
+			if tag != reading.NoTag && tag-least > greatest-least {
+				continue
+			}
+			if a := share.AttributesAt(first + i); f.Judge(a.Class(), tag) == v {
+				list.Attributes[i] = reading.AttributesOf(a.Heading(), mark)
+			}
+		}
 	}
 	s.add(c, &list, 0, end-first, &reading.Filter{Headings: f.Headings, Classes: reading.Classes(0).With(mark)}, course, bend, headless)
 }
