@@ -62,6 +62,8 @@ spec:
           args:
             {{- if eq $role "station" }}
             - --id=$(INDEX)
+            # Its claim admits one writer, so a pod that has the volume knows that the one before has ended.
+            - --volume-id={{ $.Release.Namespace }}/data-$(POD)
             {{- else }}
             - --name={{ $role }}-$(INDEX)
             {{- end }}
