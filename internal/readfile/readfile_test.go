@@ -267,7 +267,7 @@ func TestAZoneMayFollowATimeWithoutColons(t *testing.T) {
 
 func TestATagIsReadAsPeopleSaveIt(t *testing.T) {
 	text := "vehicle,t_ms,lon,lat,speed_mps,route_id\n"
-	for i, cell := range []string{"550", "550.0", " N5 ", "", "NaN", "Main Street", "5.05"} {
+	for i, cell := range []string{"550", "550.00", " N5 ", "", "NaN", "Main Street", "5.05"} {
 		text += fmt.Sprintf("a,%d,5,52,1,%s\n", 1799071202000+i, cell)
 	}
 	readings, report, err := read(t, write(t, text), Format{Columns: map[string]string{"tag": "route_id"}, Tag: "acme"})

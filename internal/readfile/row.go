@@ -148,9 +148,9 @@ func (p *parser) tagOf() reading.Tag {
 	if isNull(name) {
 		return p.tag
 	}
-	// One empty cell makes pandas write a column of route numbers as floats.
-	if whole, isFloat := strings.CutSuffix(name, ".0"); isFloat && strings.Trim(whole, "0123456789") == "" {
-		name = whole
+	// One empty cell makes pandas write a column of route numbers as floats. Three zeros may be a thousand.
+	if point := strings.IndexAny(name, ".,"); point > 0 && strings.Trim(name[:point], "0123456789") == "" && (name[point+1:] == "0" || name[point+1:] == "00") {
+		name = name[:point]
 	}
 	tag, err := reading.ParseTag(name)
 	if err != nil {
