@@ -43,6 +43,7 @@ type group struct {
 	finishing bool              // some more are being synced
 
 	logCopies
+	proposed    proposed
 	thirdCopies map[reading.Second]thirdCopy
 	past        *past // nil unless the station writes an epoch with a late_s
 	delayedQueue
@@ -142,6 +143,9 @@ func (s *Station) followSeats(now node.Now) {
 		}
 		if seat.writer == nil && seat.Writing() && !seat.isOver() {
 			seat.writer = newWriter(now, seat)
+		}
+		if g := seat.group; g.proposed.by == seat.Member && seat.Role() != epoch.Proposer {
+			g.proposed = proposed{}
 		}
 		seat.extendChain()
 		seat.rebuild()

@@ -4,7 +4,10 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/ledger"
+	"github.com/gridline/gridline/internal/station/pair"
 	"github.com/gridline/gridline/internal/station/rounds"
 	"github.com/gridline/gridline/internal/station/stragglers"
 )
@@ -28,6 +31,9 @@ type takeover struct {
 func newTakeover(now node.Now, seat *seat) takeover {
 	if replaced, mayLive := seat.Replaced(); mayLive {
 		return takeover{now.Mono + slowWriterWait, replaced.Name()}
+	}
+	if seat.HasSwitched() { // The routers have lost their connections too, and have asked for the writer. Their links may be as slow as the spare's.
+		return takeover{firstSealAt: now.Mono + min(resendWait+2*seat.SpareTook(), firstSealDelay)}
 	}
 	return takeover{firstSealAt: now.Mono + firstSealDelay}
 }
@@ -60,4 +66,21 @@ func (seat *seat) followSuccessor(now node.Now) {
 	if g := seat.group; seat.Role() == epoch.Spare && g.newestWriter() == nil {
 		g.station.router.SetLeader(now, g.id, seat.Writer().Name())
 	}
+}
+
+// proposed is the open seconds' entries that a member has decoded for its spare. That takes the earlier seconds of their period too, and is most of
+// a switch's time. So it is done once, for all the seconds, each copy of the proposal, and the writer that the member then becomes.
+type proposed struct {
+	by      *pair.Member
+	term    uint32 // which it has left, so that its log does not change
+	reader  *ledger.Reader
+	entries map[reading.Second][][]byte
+}
+
+// entriesToTakeUp is Entries for a new writer.
+func (seat *seat) entriesToTakeUp(at reading.Second) [][]byte {
+	if p := &seat.group.proposed; p.by == seat.Member && p.term+1 == seat.Term() && seat.HasSwitched() && p.entries[at] != nil {
+		return p.entries[at]
+	}
+	return seat.Entries(at)
 }

@@ -125,7 +125,7 @@ func newWriter(now node.Now, seat *seat) *writer {
 
 // takeUpLog reads the seconds that earlier writers have left open.
 func (w *writer) takeUpLog() {
-	reader := w.seat.ledger.NewReader(w.seat.Entries)
+	reader := w.seat.ledger.NewReader(w.seat.entriesToTakeUp)
 	for at := w.finished + 1; at <= w.seat.Mark(); at++ {
 		if !w.seat.Has(at) {
 			continue

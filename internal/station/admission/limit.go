@@ -48,6 +48,8 @@ func (c *Controller) lowerLimit(room float64) {
 	if c.surged && c.Idle() < leastIdle/4 && c.ended[0].taken > c.usual {
 		c.limit = min(c.limit, c.usual+keptOfSurge*(c.ended[0].taken-c.usual))
 	}
+	// A station that was held up has been offered next to nothing meanwhile, which says nothing of what it can take.
+	taken = max(taken, min(c.limit, c.usual))
 	least := float64(leastLimit)
 	// To shed a surge also takes time, which may leave too little for the usual load.
 	if c.waitsForOthers() && !(c.surged && c.began-c.calmAt > 2*patience && c.Idle() < leastIdle/4) {

@@ -61,6 +61,9 @@ func cutSpelled(entry []byte) (original, batches []byte) {
 // MaxPeriod is the most seconds that share a dictionary. A longer period would save few more bytes.
 const MaxPeriod = 12
 
+// maxChainBytes of batches empty a dictionary sooner. A switch waits while all that share one are decoded, about 30 ms for so many.
+const maxChainBytes = 16 << 20
+
 // maxSecondBytes bounds a second's batches, so that a false entry cannot take a station's memory.
 const maxSecondBytes = 128 << 20
 
@@ -93,6 +96,7 @@ type Coder struct {
 	streams [streams]struct {
 		encoder *packed.Encoder
 		at      reading.Second // it codes no earlier second
+		chain   int            // the bytes of the batches since it was emptied
 		begun   bool           // that second has an entry of this dictionary
 	}
 }
@@ -137,8 +141,9 @@ func (c *Coder) log(s *Second, of stream, batches []packed.Batch, mayCode bool, 
 		return s.log(log, entry) && add(entry[1:], screened) == nil
 	}
 	var back reading.Second
-	if first, _ := c.group.Period(s.At); d.at < first || !d.begun {
+	if first, _ := c.group.Period(s.At); d.at < first || !d.begun || d.at < s.At && d.chain >= maxChainBytes {
 		d.encoder.Reset()
+		d.chain = 0
 	} else {
 		back = s.At - d.at
 	}
@@ -148,6 +153,7 @@ func (c *Coder) log(s *Second, of stream, batches []packed.Batch, mayCode bool, 
 		return false
 	}
 	s.codedEntries[of]++
+	d.chain += size
 	// The frame depends on the order of the readings, which must be the one in which they are decoded.
 	for _, block := range blocks {
 		known := screened

@@ -257,6 +257,7 @@ func (m *Member) receive(now node.Now, from int, msg *message) {
 	case k == kindAsk && m.role == epoch.Spare:
 		m.answer(now, question{from, msg.mark, msg.took, msg.index})
 	case k == kindWilling && from == m.term.spare() && m.suspects(now) && m.watch.isQuicker(now, time.Duration(msg.index)):
+		m.watch.spareTook = now.Mono - time.Duration(msg.index)
 		m.propose(now)
 	case k == kindNote && fromWriter:
 		m.takeNote(now, msg)

@@ -45,8 +45,9 @@ type watch struct {
 	roundAt    time.Duration // on a backup: when the writer's next round is due
 	obeyedAt   time.Duration // on a backup: when the writer last owed the epoch no end
 
-	question       *question // on a spare: one that waits for a sync
-	leftForSilence bool      // its last proposal was not for a broken connection
+	question       *question     // on a spare: one that waits for a sync
+	spareTook      time.Duration // to be willing
+	leftForSilence bool          // its last proposal was not for a broken connection
 
 	roundTrip, deviation time.Duration // without the time of the sync; smoothed as in TCP
 }
@@ -105,6 +106,9 @@ func (h *Host) extraPatience() time.Duration {
 	}
 	return 0
 }
+
+// SpareTook returns how long the spare took to say that it was willing, before the member's last proposal.
+func (m *Member) SpareTook() time.Duration { return m.watch.spareTook }
 
 // partner is the other seat of the pair.
 func (m *Member) partner() int { return m.term.writer + m.term.backup - m.seat }
