@@ -15,12 +15,13 @@ import (
 type resource int
 
 const (
-	cpu    resource = iota // cores
-	uplink                 // bytes a second
+	cpu       resource = iota // cores
+	uplink                    // bytes a second
+	switching                 // readings a second that a hub writes. If it dies, answers wait while its backup decodes those of the open seconds and sends them to the spare.
 	resources
 )
 
-func (r resource) String() string { return [...]string{"CPU", "uplink"}[r] }
+func (r resource) String() string { return [...]string{"CPU", "uplink", "time for a switch"}[r] }
 
 // work is readings a second, by what a station does with them.
 type work struct{ received, forwarded, owned, replicated float64 }
@@ -32,8 +33,9 @@ func (w work) plus(v work, times float64) work {
 // unitCosts are what one reading costs: uplink in bytes, and CPU in relative units. They only predict the effect of a move.
 // Actual use is measured, so later heartbeats correct any error.
 var unitCosts = [resources]work{
-	cpu:    {received: 1, forwarded: 0.3, owned: 1.6, replicated: 0.5}, // a backup takes about 0.3 of what a writer does, and a spare 0.25
-	uplink: {forwarded: 16, owned: 32},                                 // as in a surge, whose vehicles are new to the dictionary; known ones take about 20
+	cpu:       {received: 1, forwarded: 0.3, owned: 1.6, replicated: 0.5}, // a backup takes about 0.3 of what a writer does, and a spare 0.25
+	uplink:    {forwarded: 16, owned: 32},                                 // as in a surge, whose vehicles are new to the dictionary; known ones take about 20
+	switching: {owned: 1},
 }
 
 func (w work) cost(r resource) float64 {
@@ -88,11 +90,21 @@ func (s *station) projected(r resource) float64 {
 }
 
 // worst returns the resource with the highest projected use.
-func (s *station) worst() (resource, float64) {
-	if s.projected(uplink) > s.projected(cpu) {
-		return uplink, s.projected(uplink)
+func (s *station) worst() (worst resource, _ float64) {
+	for r := range resources {
+		if s.projected(r) > s.projected(worst) {
+			worst = r
+		}
 	}
-	return cpu, s.projected(cpu)
+	return worst, s.projected(worst)
+}
+
+// fullest returns the highest fraction of a limit that the station uses now.
+func (s *station) fullest() (fraction float64) {
+	for r := range resources {
+		fraction = max(fraction, s.use[r]/s.limit[r])
+	}
+	return fraction
 }
 
 // room is how many times w the station can add before any resource reaches the ceiling, a fraction of its limit.
@@ -106,8 +118,11 @@ func (s *station) room(w work, ceiling float64) float64 {
 	return max(room, 0)
 }
 
-func (s *station) noteLimits(load *wire.StationLoad) {
-	s.limit = [...]float64{load.CPULimit, load.UplinkLimit}
+func (s *station) noteLimits(load *wire.StationLoad, isHub bool) {
+	s.limit = [resources]float64{cpu: load.CPULimit, uplink: load.UplinkLimit}
+	if isHub {
+		s.limit[switching] = mostHubReadings
+	}
 	for r := range resources {
 		if !(s.limit[r] > 0) {
 			s.limit[r] = math.Inf(1)
@@ -128,7 +143,7 @@ func (s *station) record(now time.Duration, load *wire.StationLoad, best float64
 	s.at = now
 	s.reported = true
 	s.work = w
-	s.use = [...]float64{load.CPU, load.Uplink}
+	s.use = [...]float64{load.CPU, load.Uplink, w.owned}
 	s.coresPerCost = load.CPU / max(w.cost(cpu), 1)
 	if load.CPU < s.limit[cpu]/3 && best > 0 {
 		s.coresPerCost = min(s.coresPerCost, best)
@@ -155,7 +170,7 @@ func (s *station) predictGrowth(now time.Duration, received float64) {
 
 // estimateDemand corrects the measured use of a station that cannot keep up.
 func (s *station) estimateDemand(refused float64) {
-	for r := range resources {
+	for _, r := range []resource{cpu, uplink} {
 		if s.use[r] >= saturated*s.limit[r] || refused > 0.01 && s.use[r] >= targetMark*s.limit[r] {
 			s.use[r] = max(s.use[r], s.limit[r]) * (1.1 + refused)
 		}

@@ -70,6 +70,8 @@ type Planner struct {
 	moving map[grid.Cell]*pendingMove
 	links  map[string]linkReport // by merger
 	shards shardRates
+
+	hasHubs bool // at the last survey
 }
 
 // NewPlanner returns a planner that reads v. Call ApplyView with a snapshot of v, and then with every change.
@@ -129,7 +131,7 @@ func (p *Planner) linkGroups() {
 func (p *Planner) station(id city.StationID) *station {
 	s := p.stations[id]
 	if s == nil {
-		s = &station{site: p.topology.site(id), at: -never, growth: 1, limit: [...]float64{1, 1}}
+		s = &station{site: p.topology.site(id), at: -never, growth: 1, limit: [...]float64{1, 1, 1}}
 		p.stations[id] = s
 	}
 	return s
@@ -147,7 +149,7 @@ func (p *Planner) group(id city.StationID) *group {
 // RecordLoad takes a station's load, and keeps it.
 func (p *Planner) RecordLoad(now time.Duration, id city.StationID, load *wire.StationLoad) {
 	s := p.station(id)
-	if s.noteLimits(load); load.Starting {
+	if s.noteLimits(load, p.hasHubs); load.Starting {
 		return
 	}
 	p.started = min(p.started, now)
@@ -165,7 +167,7 @@ func (p *Planner) RecordLoad(now time.Duration, id city.StationID, load *wire.St
 			p.group(reported.Group).record(now, s, reported)
 		}
 	}
-	expected := max(s.use[cpu]/s.limit[cpu], s.use[uplink]/s.limit[uplink]) * s.growth
+	expected := s.fullest() * s.growth
 	if !s.queued && p.settings.Mode != Off && (expected > targetMark || s.overloaded) {
 		s.queued = true
 		p.queued = append(p.queued, s)

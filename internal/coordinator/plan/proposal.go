@@ -101,7 +101,7 @@ func (pr *proposal) home(cell grid.Cell) *group {
 // growth is the expected growth of a group's load. It is ignored while the group's station is nearly idle.
 func (pr *proposal) growth(g *group) float64 {
 	s := g.own
-	if s.growth > 1 && s.fresh(pr.now) && max(s.use[cpu]/s.limit[cpu], s.use[uplink]/s.limit[uplink]) > preferredMark {
+	if s.growth > 1 && s.fresh(pr.now) && s.fullest() > preferredMark {
 		return s.growth
 	}
 	return 1

@@ -19,6 +19,8 @@ const (
 	hubUplink = 200e6 / 8
 	// A hub is planned for so many readings a second, or for fewer if its frames would then take over hubFrameTime seconds to send.
 	hubReadings, hubFrameTime = 100_000, 0.01
+	// It lends slots as it nears this many, though it could bear more, so that its death delays answers no longer than a station's would.
+	mostHubReadings = 3 * hubReadings
 	// However quiet the shards are, a hub has no more on average, since all their answers wait when it fails.
 	shardsPerHub = 16
 	// With fewer hubs, a surge would have too few groups to borrow it.
@@ -78,7 +80,7 @@ func (p *Planner) survey(stations []city.StationID) (f fleet) {
 	needed := max(leastHubs, (len(shards)+shardsPerHub-1)/shardsPerHub, int(math.Ceil(total(shards, p.shards.of)/capacity)))
 	active := len(p.currentGroups())
 	hasHubs := active < len(shards)
-	f.busy = busyHub * capacity
+	f.busy, p.hasHubs = busyHub*capacity, hasHubs && !p.city.InDataCentre()
 	switch {
 	case p.city.InDataCentre():
 		f.groups, f.busy = min(len(f.hosts), len(shards)), busyInCentre

@@ -43,7 +43,7 @@ func (pr *proposal) relieve(s *station) {
 			pr.returnToHome(g, s, r)
 		}
 	}
-	s.overloaded = s.projected(r) > highMark
+	s.overloaded = max(s.projected(cpu), s.projected(uplink)) > highMark
 }
 
 // returnToHome sends back the slots that a group was given and no other group can take, even if that overloads their home.
