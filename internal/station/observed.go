@@ -37,7 +37,7 @@ func (w *writer) startObserving(now node.Now) {
 	s := w.station
 	w.tracker = observed.New(now, observed.Config{
 		Home: w.seat.homeStation(), Shards: w.shards, Self: s.ID, Env: s.Env, View: s.view, Schedule: s.schedule, Centre: &s.centre,
-		LookUp: s.router.LookUp, HearsLeader: s.hearsLeader, MayHaveSlept: s.host.MayHaveSlept,
+		LookUp: s.router.LookUp, HearsLeader: s.hearsLeader, MayHaveSlept: s.host.MayHaveSlept, FirstSealAt: w.firstSealAt,
 	})
 	w.recallFeeders()
 	w.recallAt = now.Mono + recallAgainAfter

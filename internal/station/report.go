@@ -115,7 +115,8 @@ func (g *group) report(now node.Now) wire.GroupLoad {
 		load.Sealed = max(load.Sealed, seat.newestSeal())
 	}
 	if w := cmp.Or(g.writerOf(s.schedule.Second(now)), g.newestWriter()); w != nil && !w.seat.isOver() {
-		load.Leading, load.Readings, load.Cells, load.Shards = true, w.rates.Readings, w.rates.Cells, w.rates.Shards
+		load.Leading, load.Readings, load.Delayed = true, w.rates.Readings, w.rates.Delayed
+		load.Cells, load.Shards = w.rates.Cells, w.rates.Shards
 		for _, member := range w.seat.Epoch().Members {
 			load.Members = append(load.Members, member.Station)
 		}
@@ -153,7 +154,11 @@ func (w *writer) computeRates(now node.Now, rate func(int) int) {
 		}
 		clear(readings)
 	}
-	w.rates = wire.GroupLoad{Readings: rate(total)}
+	delayed := total
+	for _, count := range counts {
+		delayed -= count
+	}
+	w.rates = wire.GroupLoad{Readings: rate(total), Delayed: rate(delayed)}
 	for _, shard := range w.shards {
 		if byShard[shard] > 0 {
 			w.rates.Shards = append(w.rates.Shards, wire.ShardLoad{Shard: shard, Readings: rate(byShard[shard])})

@@ -326,6 +326,7 @@ func (s *Station) Lost(now node.Now, peer string) {
 		for w := range s.writers {
 			w.tracker.NoteLost(now, peer)
 			w.home.NoteLost(peer)
+			w.stragglers.NoteLost(peer)
 		}
 		s.router.Lost(now, peer)
 		s.delivery.Lost(now, peer)

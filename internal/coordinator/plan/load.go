@@ -17,7 +17,7 @@ type resource int
 const (
 	cpu       resource = iota // cores
 	uplink                    // bytes a second
-	switching                 // readings a second that a hub writes. If it dies, answers wait while its backup decodes those of the open seconds and sends them to the spare.
+	switching                 // punctual readings a second that a hub writes. If it dies, answers wait while its backup decodes those of the open seconds and sends them to the spare.
 	resources
 )
 
@@ -135,15 +135,17 @@ func (s *station) noteLimits(load *wire.StationLoad, isHub bool) {
 func (s *station) record(now time.Duration, load *wire.StationLoad, best float64) {
 	// Readings that admission control has shed cost almost nothing, and would look like a steep rise in very cheap readings.
 	w := work{received: float64(load.Received - load.RefusedUnread), replicated: float64(load.Replicated)}
+	punctual := 0.0
 	for _, g := range load.Groups {
 		w.owned += float64(g.Readings)
+		punctual += float64(max(0, g.Readings-g.Delayed))
 	}
 	w.forwarded = max(0, w.received-w.owned)
 	s.predictGrowth(now, w.received)
 	s.at = now
 	s.reported = true
 	s.work = w
-	s.use = [...]float64{load.CPU, load.Uplink, w.owned}
+	s.use = [...]float64{load.CPU, load.Uplink, punctual}
 	s.coresPerCost = load.CPU / max(w.cost(cpu), 1)
 	if load.CPU < s.limit[cpu]/3 && best > 0 {
 		s.coresPerCost = min(s.coresPerCost, best)

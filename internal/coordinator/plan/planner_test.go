@@ -29,6 +29,25 @@ func TestASurgeThatTheStationsCanTakeMovesNothing(t *testing.T) {
 	}
 }
 
+func TestAHubLendsASurgeThatItCouldTakeButWhichWouldMakeItsDeathSlow(t *testing.T) {
+	f := newSimCluster(t, 30, Full, 1, 0)
+	f.hasHubs = true
+	f.run(3 * time.Second)
+	f.heat(0, 20, 750_000)
+	f.run(6 * time.Second)
+	edits := f.edits
+	f.run(time.Minute)
+	for id, w := range f.history[len(f.history)-1].work {
+		if w.owned > highMark*mostHubReadings || f.edits > edits || f.StillOverloaded() > 0 {
+			t.Fatalf("station %d writes %.0f a second, after %d further edits", id, w.owned, f.edits-edits)
+		}
+	}
+	clear(f.hot)
+	if f.run(time.Minute); len(f.view.Plan) > 0 {
+		t.Errorf("%d cells are still lent", len(f.view.Plan))
+	}
+}
+
 func TestASurgeIsSpreadKeptStableAndTakenBack(t *testing.T) {
 	for name, limits := range map[string][2]float64{"uplink": {1, roadsideUplink}, "CPU": {roadsideCores, 0}} {
 		t.Run(name, func(t *testing.T) {

@@ -39,6 +39,13 @@ func (p *Planner) sampleShards(now time.Duration) {
 			}
 		}
 	}
+	for cell, row := range p.view.Plan { // What is lent counts too, or a lasting hot spot would stay lent.
+		for _, t := range row.Transfers {
+			if g := p.group(t.To); g.fresh(now) {
+				r.sums[p.city.Shard(cell)] += float64(max(0, g.cellLoad(cell).Readings))
+			}
+		}
+	}
 	if now-r.began < p.settings.regroupAfter()/ratePeriods {
 		return
 	}

@@ -60,6 +60,7 @@ type GroupLoad struct {
 
 	Members  []city.StationID `cbor:"16,keyasint,omitempty"` // of its epoch
 	Readings int              `cbor:"18,keyasint,omitempty"` // offered to the group, whether saved or refused
+	Delayed  int              `cbor:"40,keyasint,omitempty"` // of those, which no loan can move
 	Cells    CellLoads        `cbor:"19,keyasint,omitzero"`  // the busiest cells and all that are part of a slot transfer
 	Shards   []ShardLoad      `cbor:"20,keyasint,omitempty"` // those that have readings
 }

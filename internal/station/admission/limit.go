@@ -49,7 +49,7 @@ func (c *Controller) lowerLimit(room float64) {
 		c.limit = min(c.limit, c.usual+keptOfSurge*(c.ended[0].taken-c.usual))
 	}
 	// A station that was held up has been offered next to nothing meanwhile, which says nothing of what it can take.
-	taken = max(taken, min(c.limit, c.usual))
+	taken = max(taken, min(c.limit, c.usual)/2)
 	least := float64(leastLimit)
 	// To shed a surge also takes time, which may leave too little for the usual load.
 	if c.waitsForOthers() && !(c.surged && c.began-c.calmAt > 2*patience && c.Idle() < leastIdle/4) {

@@ -107,6 +107,28 @@ func TestEverySecondIsMadeAgainByteForByteFromItsOwnAndEarlierEntries(t *testing
 	}
 }
 
+func TestABusyGroupsSecondNeedsOnlyAFewBeforeIt(t *testing.T) {
+	const vehicles, batches = 10_000, 60
+	w := newWriter(t)
+	first, _ := w.Period(start + MaxPeriod)
+	var last *Second
+	for at := first; at < first+4; at++ {
+		last = w.Open(at)
+		for i := range batches {
+			some := w.random.Perm(vehicles)
+			for j := range some {
+				some[j] += i * vehicles
+			}
+			w.accept(last, w.batch(at, homeCell, some...))
+		}
+	}
+	delete(w.entries, first)
+	delete(w.entries, first+1)
+	if again, err := w.reader().Replay(last.At); err != nil || !bytes.Equal(again.Frame(), last.Frame()) {
+		t.Errorf("the last two seconds lead to another frame: %v", err)
+	}
+}
+
 func TestAVehicleThatReportsEverySecondCostsAboutHalfTheBytes(t *testing.T) {
 	w, size := newWriter(t), 0
 	for at := start; at < start+MaxPeriod; at++ {

@@ -112,7 +112,7 @@ func (t *Tracker) Recall(now node.Now, earlier frame.Feeders) {
 		switch {
 		case f == nil:
 		case slices.Contains(earlier.Silent, id):
-			t.ping(now, f, firstReplyTime)
+			t.ping(now, f, t.firstReplyTime(now))
 		case !t.lists(f):
 			t.ping(now, f, lookUpTime)
 		}

@@ -21,7 +21,7 @@ const (
 	// The home is out of touch if it has not replied this long after a round's ping.
 	replyTime = 500 * time.Millisecond
 	// A new writer has usually taken over because the home is gone. It waits only this long for its first reply.
-	firstReplyTime = 150 * time.Millisecond
+	mostFirstReplyTime = 150 * time.Millisecond
 )
 
 // A contact is what a writer knows of the home.
@@ -35,12 +35,20 @@ type contact struct {
 	noted   reading.Second // the newest second that has a note
 }
 
+// firstReplyTime ends by the first seal, which has to say who was silent.
+func (c Config) firstReplyTime(now node.Now) time.Duration {
+	if now.Mono < c.FirstSealAt {
+		return min(mostFirstReplyTime, c.FirstSealAt-now.Mono)
+	}
+	return mostFirstReplyTime
+}
+
 func (c Config) newHome(now node.Now) contact {
 	id := c.Home
 	if id == c.Self || id == NoHome {
 		return contact{}
 	}
-	return contact{name: id.Name(), run: c.View.Nodes[id.Name()].Run, heardAt: now.Mono - replyTime, lost: true, dueAt: now.Mono + firstReplyTime}
+	return contact{name: id.Name(), run: c.View.Nodes[id.Name()].Run, heardAt: now.Mono - replyTime, lost: true, dueAt: now.Mono + c.firstReplyTime(now)}
 }
 
 // NoteReplaced is called if the writer has taken over from another, which is one run of a station.
@@ -49,7 +57,7 @@ func (t *Tracker) NoteReplaced(now node.Now, writer city.StationID, run uint64) 
 		t.home.run, t.home.ahead = run, t.newestStamp(now)
 	} else if f := t.watch(now, writer); f != nil { // It had the group's counts, and perhaps senders of its own.
 		f.run, f.ahead, f.feedsAllUntil = run, t.newestStamp(now), t.newestStamp(now)
-		t.ping(now, f, firstReplyTime)
+		t.ping(now, f, t.firstReplyTime(now))
 	}
 }
 

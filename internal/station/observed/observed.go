@@ -15,6 +15,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
@@ -32,6 +33,8 @@ const MaxAhead = limits.MaxReadingAheadMS/1000 + 2
 
 // Config is what a Tracker needs.
 type Config struct {
+	FirstSealAt time.Duration // the writer seals nothing sooner
+
 	Self city.StationID
 	// Home is the station whose shard is the group's only one, or NoHome. The stations of any other Shards are watched as feeders.
 	Home        city.StationID

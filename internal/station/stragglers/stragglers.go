@@ -78,6 +78,11 @@ func (w *Watch) Note(now node.Now, router string, b packed.Batch, closed reading
 	return released
 }
 
+// NoteLost is called when the connection to a peer breaks. A router that has died is not waited for.
+func (w *Watch) NoteLost(peer string) {
+	w.routers = slices.DeleteFunc(w.routers, func(r regularRouter) bool { return r.name == peer })
+}
+
 // missing returns a router that is expected to send readings of a second and has not, or "".
 func (w *Watch) missing(second reading.Second) string {
 	for _, r := range w.routers {
