@@ -130,6 +130,7 @@ func (s *Sender) submit(readings []Reading, bounded bool, settled func([]Reading
 	s.noteGiven(now, len(readings))
 	s.unlock()
 	sub := &submission{readings: readings, statuses: slices.Repeat([]ReadingStatus{Shed}, len(readings)), settled: settled, began: now, attempts: 1}
+	wasRouting := s.places.Load() != nil
 	shares := s.divide(sub, firstIndexes(len(readings)), from)
 	s.lock()
 	defer s.unlock()
@@ -138,6 +139,9 @@ func (s *Sender) submit(readings []Reading, bounded bool, settled func([]Reading
 	}
 	for _, share := range shares {
 		share.route.start(now, share.attempt)
+	}
+	if !wasRouting && s.places.Load() != nil { // The first writer was reached while the readings were being divided.
+		s.beginRouting()
 	}
 	s.finish(sub)
 	return sub

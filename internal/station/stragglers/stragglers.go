@@ -83,6 +83,9 @@ func (w *Watch) NoteLost(peer string) {
 	w.routers = slices.DeleteFunc(w.routers, func(r regularRouter) bool { return r.name == peer })
 }
 
+// Forget is called when slots of the group's cells are to go elsewhere. A router may have had readings only for those.
+func (w *Watch) Forget() { w.routers = nil }
+
 // missing returns a router that is expected to send readings of a second and has not, or "".
 func (w *Watch) missing(second reading.Second) string {
 	for _, r := range w.routers {
