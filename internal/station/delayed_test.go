@@ -449,3 +449,24 @@ func TestReadingsThatComeAfterTheLastCommitAreDelayedAndHoldUpNoSeal(t *testing.
 		}
 	}
 }
+
+func TestALongRefillHoldsUpNoBatchThatHasAnOldReading(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, func(f *city.File) { f.LateS = 3600 })
+	old, sender := c.newVehicles(1), c.others(c.members(0)...)[0]
+	sender.want(old, reading.Saved)
+	c.Run(900 * sec)
+	c.members(0)[0].kill()
+	c.Run(2 * sec)
+	for _, n := range c.members(0) {
+		n.WorkTime = 70 * ms
+	}
+	sender.want(old, reading.Unknown)
+	c.Run(2 * sec)
+	c.slowestAck = 0
+	if sender.want([]reading.Reading{old[0], c.newVehicle(0, c.Millis()-20_000)}, reading.Unknown, savedDelayed); c.slowestAck >= delayedPatience {
+		t.Errorf("the ack took %v", c.slowestAck)
+	}
+	c.Run(10 * sec)
+	sender.want(old, reading.Saved)
+}

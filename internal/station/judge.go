@@ -95,7 +95,9 @@ func (j *judge) describe(at reading.Second) ownSecond {
 	}
 	own := ownSecond{at: at, late: late, judged: true, covered: p.delayed.has.Through(at), tried: p.delayed.tried.Through(at), lent: p.lent[at]}
 	p.reach = max(p.reach, times.Sealing()-at, 1)
-	if j.passOverDoubt(&own); own.givenUp.From != at && !j.indexPunctual(at) {
+	j.passOverDoubt(&own)
+	notReached := p.isLong(j.now) && own.covered < times.Sealing()-pushedWithin
+	if own.givenUp.From != at && !j.indexPunctual(at) {
 		if own.covered = at - 1; p.punctual.tried.Has(at) {
 			own.tried = ownership.Forever
 		} else {
@@ -103,6 +105,9 @@ func (j *judge) describe(at reading.Second) ownSecond {
 		}
 		j.lacking = j.lacking || !p.wantedPunctual.Has(at)
 		p.wantedPunctual.Add(at)
+	}
+	if notReached {
+		own.tried = ownership.Forever
 	}
 	own.spilled = p.index.Spilled(at)
 	return own

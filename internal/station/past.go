@@ -168,7 +168,7 @@ func (g *group) tendPast(now node.Now) {
 		return
 	}
 	p.delayed.tried, p.punctual.tried = p.delayed.has.Clone(), p.punctual.has.Clone()
-	g.refill()
+	g.refill(now)
 	g.recheck = g.recheck || len(g.waiting) > 0
 }
 

@@ -3,6 +3,7 @@ package station
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -17,6 +18,11 @@ import (
 
 // A past gets what it lacks from the store of arrivals, a period at a time and newest first, since most delayed readings are recent.
 // A period is decoded in the background, and put in the index in small steps between the seals.
+//
+// An hour of a hub's arrivals takes minutes. A refill that has not ended after hurriedFor therefore rests half of the time, or the station would
+// shed readings for it. And no batch waits for it any longer: nearly all have some old reading, which is unknown meanwhile.
+
+const hurriedFor = 2 * delayedPatience
 
 // indexedAtOnce is about how many readings one such step takes.
 const indexedAtOnce = 1 << 15
@@ -28,7 +34,12 @@ type refilling struct {
 
 	reading   bool
 	unindexed []readSecond
+
+	began, periodBegan time.Duration // 0 unless a refill is under way
+	restsUntil         time.Duration // or 0
 }
+
+func (r *refilling) isLong(now node.Now) bool { return r.began != 0 && now.Mono-r.began > hurriedFor }
 
 // A readSecond is what has been decoded of a second's arrivals.
 type readSecond struct {
@@ -40,7 +51,7 @@ type readSecond struct {
 }
 
 // refill takes in the wanted seconds that have no epoch, and starts to read the newest of the others that the store has.
-func (g *group) refill() {
+func (g *group) refill(now node.Now) {
 	s, p, series := g.station, g.past, g.series(wire.ArrivalsDelay)
 	var next reading.Second
 	advertised := false
@@ -75,7 +86,12 @@ func (g *group) refill() {
 			look(&p.punctual, at)
 		}
 	}
-	if next != 0 && !p.reading && len(p.unindexed) == 0 && g.indexHasRoom() {
+	switch {
+	case p.reading || len(p.unindexed) > 0:
+	case next == 0:
+		p.began = 0
+	case p.restsUntil == 0 && g.indexHasRoom():
+		p.began, p.periodBegan = cmp.Or(p.began, now.Mono), now.Mono
 		g.readPeriod(next)
 	}
 }
@@ -138,6 +154,10 @@ func (r *readSecond) decode(g *ledger.Group, reader *ledger.Reader, a ledger.Arr
 // indexRead takes one step with what has been decoded, unless a seal is near. It reports whether more can be done at once.
 func (g *group) indexRead(now node.Now) bool {
 	p := g.past
+	if p.restsUntil != 0 && now.Mono >= p.restsUntil {
+		p.restsUntil = 0
+		g.refill(now)
+	}
 	if len(p.unindexed) == 0 || g.station.awaitsSeal(now) {
 		return false
 	}
@@ -170,7 +190,9 @@ func (g *group) indexRead(now node.Now) bool {
 		}
 		p.unindexed = p.unindexed[1:]
 	}
-	p.unindexed, g.recheck = nil, true
-	g.refill()
+	if p.unindexed, g.recheck = nil, true; p.isLong(now) {
+		p.restsUntil = now.Mono + min(now.Mono-p.periodBegan, time.Second)
+	}
+	g.refill(now)
 	return false
 }

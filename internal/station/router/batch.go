@@ -216,7 +216,7 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, ack *wire.Ac
 		case status == reading.Unknown:
 			r.keep(now, b.queue, keptReading{b.contents.SecondOf(i), b.block, b.contents.At(i)})
 		}
-		if len(r.kept) > 0 && !req.own && status.Plain() == reading.Saved {
+		if len(r.kept) > 0 && !req.own && status.Plain() == reading.Saved && b.contents.SecondOf(i) <= r.newestKept {
 			r.noteResent(keptReading{b.contents.SecondOf(i), b.block, b.contents.At(i)})
 		}
 		if req.statuses[from.position] = status; status == ownership.NotOwner || status == ownership.BySecond || status == ownership.NotTaken && !req.asks {

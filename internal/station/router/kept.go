@@ -108,7 +108,7 @@ func (r *Router) hold(q *sendQueue, k keptReading, lot *kept.Lot) {
 	if r.kept == nil {
 		r.kept = map[uint64]*kept.Lot{}
 	}
-	r.kept[k.hash()] = lot
+	r.kept[k.hash()], r.newestKept = lot, max(r.newestKept, k.second)
 	q.put(k)
 }
 
@@ -163,7 +163,7 @@ func (r *Router) handOn(now node.Now, q *sendQueue) {
 	}
 	if len(q.kept) == 0 {
 		if q.kept = nil; len(r.kept) == 0 {
-			r.kept = nil // A map never shrinks.
+			r.kept, r.newestKept = nil, 0 // A map never shrinks.
 		}
 		return
 	}

@@ -100,6 +100,7 @@ type Router struct {
 	heldOf     [kinds]int
 	kept       map[uint64]*kept.Lot // by the hashes of the kept readings in memory; nil for those that a resend has saved
 	keptResent int                  // how many those are
+	newestKept reading.Second       // of all
 
 	lateKnownBefore reading.Second // a raise of late_s that the view lacks holds for no earlier second
 
