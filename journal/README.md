@@ -59,6 +59,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Lateness and identity](lateness-and-identity.md) | Only a committed log says saved or late, and repeats are dropped once, at the seal. |
 | [Replication](replication.md) | Every start is suspect, so a member is mute until it has heard both fellows. |
 | [The pair](the-pair.md) | Only a running process votes, in an epoch that the coordinators commit. A writer and a backup save each reading, and a spare takes over. |
+| [The end of doubt](end-of-doubt.md) | A grant bounds how far back doubt reaches, an unused second lets it be given up without asking a merger, and a volume can stand for a machine. |
 | [Epochs at the coordinator](epochs.md) | Each group is handed over, fenced and reopened on its own stations' reports. Seats change slowly, and the members of epochs quickly. |
 | [Pairs against Raft](pairs-against-raft.md) | At full size they keep the p99 on about three quarters of the cores. Most of that gain is from deleting the witnesses. |
 | [Deleting the Raft core](one-core.md) | What went, what had to stay, and the line counts. The tag `last-raft` has both cores. |

@@ -128,3 +128,9 @@ The leader expected the 180 readings a second that it had had before, and got ab
 
 etcd itself (a store in memory plays its part, fenced by terms), HTTP, TLS and the ingest protocols, the real Go client, alerts, CPU starvation (a station's CPU is a model that feeds the planner;
 its uplink is really limited), and anything that needs size. It keeps within what the cluster claims to survive: one wrong clock and one forgetful disk at a time.
+
+## A frame that no station had
+
+Seed 570 with the archive lacked one second of a group for good, and we asked whether a surviving log could have made it again. We replayed it, and printed each log's entries whenever its station rebuilt frames.
+The second was saved by station 1 and by a process of station 4 whose disk had been left behind for a copy. The close sent station 3 the seal and no entries, as it does for sealed seconds. Station 1 made the frame at 11.2 s.
+Station 3 was deaf for most of the next four seconds, station 4 lost its file of frames, and station 1 was lost at 15.3 s. No log of the other two ever had the second. So the group had two bad disks before either was mended, which is beyond the fault model.

@@ -490,6 +490,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [On two machines a group depends on one of its members, and on one of several nothing is saved](no-stand-in-while-a-third-machine-is-down.md) **A limit.**
 - [An epoch whose members were lost in its hand-over kept stations unhealthy for good](an-ended-epoch-was-never-fenced.md)
 - [A station that could only send kept its seats](a-station-that-could-only-send-kept-its-seats.md)
+- [A station that returned during a hand-over to its stand-in lost its seats](a-returning-station-lost-its-seats-to-its-stand-in.md)
 - [Hand-overs made sound stations lose their seats](hand-overs-made-stations-lose-their-seats.md)
 - [A replaced coordinator that started again ousted its replacement](a-replaced-coordinator-ousted-its-replacement.md)
 - [A folder that hung held questions for ever](a-hung-folder-hung-questions.md)
@@ -575,6 +576,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [`observed` was too low for one second, 10 s after all faults had healed](a-healthy-router-was-taken-to-be-held-up.md)
 - [`history compare` accepted `--above` and showed nothing of it](compare-ignored-above.md)
 - [A heavy query over a lost group got gaps for lack of CPU on an idle merger](a-lost-group-looked-like-a-lack-of-cpu.md)
+- [A station that was paused beyond the retention passed for a stolen one](a-long-pause-passed-for-a-theft.md)
 - [A merger whose view was behind took a new member for a stranger](a-merger-took-a-new-member-for-a-stranger.md)
 - [A restarted station that had lost its seat was healthy while its group had only two voters](a-replaced-station-was-healthy-too-soon.md)
 - [A merger that had restarted took a former member for a stranger](a-restarted-merger-took-a-former-member-for-a-stranger.md)
