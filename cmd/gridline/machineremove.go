@@ -25,7 +25,7 @@ type machineRemoveCommand struct {
 }
 
 func (*machineRemoveCommand) Help() string {
-	return `It waits until the other machines have all that these had. Their nodes then stop, and so does "gridline machine". ` +
+	return `It waits until the other machines have all that these had. Their nodes then stop, and so does "gridline machine", unless it ran only a coordinator. ` +
 		"If this command is interrupted, the coordinators go on by themselves."
 }
 

@@ -5,9 +5,13 @@ import (
 	"errors"
 	"log/slog"
 	"os/exec"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -19,7 +23,7 @@ func (c *Cluster) Superseded(name string) bool {
 	return !c.Running(name) && errors.As(c.child(name).exit, &exit) && exit.ExitCode() == node.ExitSuperseded
 }
 
-// Supervise restarts nodes that die until ctx ends or all are superseded, more slowly when one keeps dying.
+// Supervise restarts nodes that die until ctx ends or all are superseded or removed, more slowly when one keeps dying.
 func (c *Cluster) Supervise(ctx context.Context, log *slog.Logger) {
 	ctx, stop := context.WithCancel(ctx)
 	var watchers, following sync.WaitGroup
@@ -28,10 +32,33 @@ func (c *Cluster) Supervise(ctx context.Context, log *slog.Logger) {
 	}
 	if c.config.Part != nil {
 		following.Go(func() { c.followCoordinators(ctx, log) })
+		following.Go(func() {
+			defer stop()
+			c.awaitRemoval(ctx)
+		})
 	}
 	watchers.Wait()
 	stop()
 	following.Wait()
+}
+
+// awaitRemoval returns when ctx ends, or the machine's only node that is left is a coordinator that has been removed too.
+// Such a coordinator does not stop by itself, since it may have been started in order to be added again.
+func (c *Cluster) awaitRemoval(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return
+		}
+		all := c.Nodes()
+		left := slices.DeleteFunc(slices.Clone(all), func(n Node) bool { return c.Superseded(n.Name) })
+		if len(left) == 1 && len(all) > 1 && left[0].Role == view.Coordinator {
+			if err := c.health(ctx, left[0]); err != nil && strings.Contains(err.Error(), quorum.Removed) {
+				return
+			}
+		}
+	}
 }
 
 func (c *Cluster) supervise(ctx context.Context, n Node, log *slog.Logger) {

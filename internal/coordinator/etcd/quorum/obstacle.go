@@ -12,7 +12,7 @@ const (
 	lastStepFailed = "It could not recover etcd's data, and will try again: "
 	awaitingPeers  = "It is waiting until it hears %d of the %d coordinators: %s. Start any that is down, with an empty folder if its own is lost, and check the way to its etcd port."
 	awaitingSeat   = "It has no vote. The leader gives it one once they all hear each other, and have room on their disks for a copy of their data: %s."
-	removed        = "It has been removed from the coordinators. Stop it, or bring it back with: gridline coordinators add"
+	Removed        = "It has been removed from the coordinators. Stop it, or bring it back with: gridline coordinators add"
 	displaced      = "Its name has been moved to %s. Stop it, or move the name back with: gridline coordinators add"
 	badDisks       = "The coordinators have stopped, because the folders of %s are empty or damaged, and the rest may lack acknowledged changes. " +
 		"Start any that is down, or put their own folders back. If those are lost, found a new cluster and restore a backup."
@@ -31,7 +31,7 @@ func (m *Member) Obstacle() string {
 	case m.displaced():
 		return fmt.Sprintf(displaced, own.Address)
 	case own.Removed && !inAny(m.obstacle.awaits, m.own.Name):
-		return removed
+		return Removed
 	}
 	set := slices.MaxFunc(m.obstacle.awaits, func(a, b []string) int { return len(a) - len(b) })
 	var peers []string
