@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -92,6 +94,13 @@ func atSecond(second reading.Second) float64 { return at(second.Millis()) }
 func TestLateReadingsAreTakenOnceLostMachinesAreGivenUp(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 12, func(c *cluster) {
+		var moveTo *machine
+		c.regrouper = func(v *view.View) *plan.Grouping {
+			if moveTo == nil || len(v.Groups[50].Members) > 0 {
+				return nil
+			}
+			return &plan.Grouping{Groups: []plan.WantedGroup{{ID: 50, New: true, Writer: moveTo.self.Station, Shards: []city.ShardID{c.city.Shard(0)}}}, Placed: true}
+		}
 		c.beginLateFeed(300, 20)
 		c.Run(40 * s)
 		lostAt := c.Second()
@@ -101,7 +110,10 @@ func TestLateReadingsAreTakenOnceLostMachinesAreGivenUp(t *testing.T) {
 		for _, e := range c.epochsInDoubt() {
 			c.givenUp = view.Span{From: lostAt - 300, Through: max(c.givenUp.Through, e.End-1)}
 		}
-		c.disksLost = true
+		if c.disksLost = true; c.seed%5 < 2 { // The new home must then ask the group that is in doubt.
+			moveTo = survivor
+			c.Run(25 * s)
+		}
 		disks := []*memdisk.Disk{pair[0].disk, pair[1].disk}
 		for _, m := range pair {
 			word := control.Request{Forget: &m.Name}
@@ -146,7 +158,7 @@ func TestLateReadingsAreTakenOnceLostMachinesAreGivenUp(t *testing.T) {
 				c.violation("a window that was given up is answered: %+v", got)
 			}
 		}
-	}, []string{"readings taken after a give-up", "coordinator: giving up the seconds that are in doubt"})
+	}, []string{"readings taken after a give-up", "coordinator: giving up the seconds that are in doubt", "coordinator: moved a shard"})
 }
 
 func TestDoubtReachesBackOnlyAsFarAsReadingsAreLate(t *testing.T) {
@@ -189,6 +201,20 @@ func TestDoubtReachesBackOnlyAsFarAsReadingsAreLate(t *testing.T) {
 		}
 		c.audit()
 	}, []string{"old bins that are complete beyond the doubt"})
+}
+
+func TestOldReadingsCountOnceThroughAnyFaults(t *testing.T) {
+	long.Only(t, "each seed runs for ten minutes")
+	t.Parallel()
+	checkSeeds(t, 4, func(c *cluster) {
+		c.changeCity(keepAnHour)
+		c.useStore()
+		c.useLate(150)
+		c.runScenario(func(c *cluster) {
+			c.Run(135 * s)
+			c.overlappingFaults()
+		})
+	}, nil)
 }
 
 // moveVolumes starts some members on other machines. Their processes are cut off together, and go on. With copies, so do their disks.

@@ -243,6 +243,16 @@ func TestLateReadingsCountOnceWhileShardsMove(t *testing.T) {
 	}, []string{"coordinator: moved a shard"})
 }
 
+func TestLateSIsRaisedWhileShardsMove(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 20, func(c *cluster) {
+		c.useLate(pick(c, 0, 0, 2))
+		c.raiseLate([]int{5}, 3*s)
+		c.raiseLate([]int{12, 25}, 15*s)
+		c.runWhileShardsMove()
+	}, []string{"coordinator: moved a shard", "raises of late_s"})
+}
+
 func TestShardsMoveWithPartialViews(t *testing.T) {
 	long.Only(t, "its cities are large")
 	t.Parallel()
