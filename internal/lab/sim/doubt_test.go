@@ -108,6 +108,9 @@ func TestLateReadingsAreTakenOnceLostMachinesAreGivenUp(t *testing.T) {
 		survivor := without(c.all(view.Station), pair...)[0]
 		c.Run(45 * s)
 		for _, e := range c.epochsInDoubt() {
+			if e.End-1 <= e.Ceilings.Short { // The pair seldom hears of the last grant, so no answer would show this.
+				c.violation("the pair of epoch %v may have used its last second", e.ID)
+			}
 			c.givenUp = view.Span{From: lostAt - 300, Through: max(c.givenUp.Through, e.End-1)}
 		}
 		if c.disksLost = true; c.seed%5 < 2 { // The new home must then ask the group that is in doubt.
