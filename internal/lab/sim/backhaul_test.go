@@ -172,7 +172,7 @@ func TestFormsShrinkWhenTheLinkNarrowsAndReturnWhenItWidens(t *testing.T) {
 	t.Run("uneven", func(t *testing.T) {
 		long.Only(t, "it repeats the other with frames that are a third larger in two seconds of three")
 		b := newBackhaul(t)
-		b.noAttributes = false
+		b.noAttributes, b.noTags = false, true
 		shrinkAndReturn(t, b)
 	})
 }

@@ -20,6 +20,7 @@ type senders struct {
 	surges         []*surge
 	sendingStopped bool // no more readings are made
 	noAttributes   bool // readings have no headings, classes or tags
+	noTags         bool
 	onSaved        func()
 	lateSenders
 }
@@ -55,7 +56,10 @@ func (c *cluster) emit(cell grid.Cell, n int) {
 			Position: c.pointIn(cell), Speed: reading.Speed(pick(c, 0, 1389, c.Random.IntN(3000), c.Random.IntN(3000))),
 		}
 		if !c.noAttributes {
-			batch[i].Attributes, batch[i].Tag = attributesOf(&batch[i]), tagOf(&batch[i])
+			batch[i].Attributes = attributesOf(&batch[i])
+		}
+		if !c.noAttributes && !c.noTags {
+			batch[i].Tag = tagOf(&batch[i])
 		}
 		c.record.Ack(batch[i], reading.Unknown)
 	}

@@ -11,6 +11,7 @@ import (
 
 // cutPowerOnNarrowUplinks has a city with a late_s and uplinks of 2 Mbit/s save 4,000 readings a second for a time, and lose power for 25 s.
 func (c *cluster) cutPowerOnNarrowUplinks(after, healthyWithin time.Duration, meanwhile func()) {
+	c.noTags = true // The times allowed are for so many bytes, and tags would add a third.
 	c.changeCity(keepAnHour)
 	c.useLate(20)
 	for _, m := range c.all(view.Station) {
