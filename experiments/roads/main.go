@@ -20,6 +20,14 @@ import (
 
 func main() {
 	command, s := os.Args[1], loadScene(os.Args[2])
+	if command == "travel" || command == "blocked" {
+		s.studyTravel(command, os.Args[3])
+		return
+	}
+	if command == "alerts" {
+		s.studyAlerts(strings.Split(os.Args[3], ","))
+		return
+	}
 	if command == "left" {
 		s.mirror()
 	}
@@ -66,4 +74,25 @@ func (j *judge) match(o roads.Options) []outcome {
 		}
 	}
 	return outcomes
+}
+
+// fleetOf reads 20/3-30: one vehicle in twenty, each of which reports every 3 to 30 s.
+func fleetOf(name string) (f fleet) {
+	must(fmt.Sscanf(name, "%d/%d-%d", &f.oneIn, &f.least, &f.most))
+	return f
+}
+
+func (s *scene) studyTravel(command, fleets string) {
+	n, all := s.network(), s.reports(feed{accuracyM, 1, "frozen"})
+	routes := s.drivenRoutes(n)
+	for name := range strings.SplitSeq(fleets, ",") {
+		estimate := n.estimator(n.record(fleetOf(name).sample(all), false))
+		if command == "blocked" {
+			fmt.Println(s.name, name, s.judgeBlocked(n, routes, estimate))
+			continue
+		}
+		for _, window := range []int32{300, 900} {
+			fmt.Println(s.name, name, window, judgeTravel(routes, estimate, window))
+		}
+	}
 }

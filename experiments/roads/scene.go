@@ -1,16 +1,19 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"unsafe"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/roads"
 	"github.com/gridline/gridline/internal/streets"
 )
 
@@ -34,6 +37,20 @@ type scene struct {
 	origin  streets.Point
 	rows    []row
 	passes  []pass
+
+	blockages []blockage
+}
+
+// A blockage is a vehicle that stood in a lane, from one second to another.
+type blockage struct {
+	From, To int32
+	X, Y     float32
+}
+
+// segmentOf returns that of the vehicle which came nearest to a blockage.
+func (s *scene) segmentOf(n *network, b blockage) roads.Segment {
+	away := func(r row) float32 { return (r.x-b.X)*(r.x-b.X) + (r.y-b.Y)*(r.y-b.Y) }
+	return n.numbers[slices.MinFunc(s.rows, func(a, b row) int { return cmp.Compare(away(a), away(b)) }).segment]
 }
 
 func must[T any](v T, err error) T {
@@ -56,6 +73,9 @@ func loadScene(dir string) *scene {
 	s := &scene{name: filepath.Base(dir), rows: readRows[row](dir + "/tracks.bin"), passes: readRows[pass](dir + "/passes.bin")}
 	check(json.Unmarshal(must(os.ReadFile(dir+"/city.streets.geojson")), &s.streets))
 	check(json.Unmarshal(must(os.ReadFile(dir+"/origin.json")), &s.origin))
+	if text, err := os.ReadFile(dir + "/blockages.json"); err == nil {
+		check(json.Unmarshal(text, &s.blockages))
+	}
 	return s
 }
 

@@ -22,7 +22,8 @@ type Map struct {
 	streetOf []int32    // by segment
 	bounds   []grid.Box // by street
 
-	folded func() foldedTexts // for searches
+	folded    func() foldedTexts // for searches
+	junctions func() *junctions  // for routes and queues
 }
 
 type foldedTexts struct{ ids, words texts }
@@ -43,6 +44,7 @@ func newMap(f mapFile) *Map {
 		m.bounds[street] = box
 	}
 	m.folded = sync.OnceValue(func() foldedTexts { return foldedTexts{f.IDs.mapped(search.Fold), f.Words.mapped(search.Fold)} })
+	m.junctions = sync.OnceValue(func() *junctions { return newJunctions(&m.file) })
 	return m
 }
 
@@ -78,7 +80,7 @@ func (m *Map) MatcherOf(test func(Segment) bool) (_ *Network, segments []Segment
 func (m *Map) Bytes() int {
 	const perStreet, perSegment = 64, 32
 	f := &m.file
-	return 2*(2*len(f.IDs.Text)+len(f.Words.Text)+4*len(f.Words.Offsets)) + perStreet*len(f.Kinds) + perSegment*m.Segments() + 8*(len(f.X)+len(f.Ways))
+	return 2*(2*len(f.IDs.Text)+len(f.Words.Text)+4*len(f.Words.Offsets)) + perStreet*len(f.Kinds) + perSegment*m.Segments() + 20*len(f.X) + 8*len(f.Ways)
 }
 
 // Streets returns the streets in order of id, with their numbers as the rule rounds them.

@@ -1,0 +1,89 @@
+package travel
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/api"
+)
+
+// QuarterHourS is the step of the travel times that the indices are defined on.
+const QuarterHourS = 900
+
+// leastQuarterHours must have an estimate for any figure. With fewer, p95 would be the slowest.
+const leastQuarterHours = 20
+
+// lottrPeriods are those of 23 CFR 490.511(b)(1).
+var lottrPeriods = [...]struct {
+	days, hours string
+	weekend     bool
+	from, to    int
+}{{"mon-fri", "6-10", false, 6, 10}, {"mon-fri", "10-16", false, 10, 16}, {"mon-fri", "16-20", false, 16, 20}, {"sat-sun", "6-20", true, 6, 20}}
+
+// IsWeekend goes by the clock of t's zone.
+func IsWeekend(t time.Time) bool { return t.Weekday() == time.Saturday || t.Weekday() == time.Sunday }
+
+// Reliability sums up a route's travel times, which are of quarter hours.
+func (route Route) Reliability(times []api.TravelTime, zone *time.Location) api.Reliability {
+	whole := route.Time(func(int) Traffic { return Traffic{} })
+	r := api.Reliability{LengthM: whole.LengthM, FreeFlowS: whole.FreeFlowS, AssumedLimit: whole.AssumedLimit, Periods: []api.ReliabilityPeriod{}}
+	r.TravelTimes = summarize(times, r.FreeFlowS)
+	worst, allHaveOne := 0.0, true
+	for _, p := range lottrPeriods {
+		own := slices.DeleteFunc(slices.Clone(times), func(t api.TravelTime) bool {
+			start := time.UnixMilli(t.StartMS).In(zone)
+			return IsWeekend(start) != p.weekend || start.Hour() < p.from || start.Hour() >= p.to
+		})
+		if len(own) == 0 {
+			continue
+		}
+		period := api.ReliabilityPeriod{Days: p.days, Hours: p.hours, TravelTimes: summarize(own, r.FreeFlowS)}
+		if period.P80S != nil && *period.P50S > 0 {
+			period.LOTTR = new(inHundredths(*period.P80S / *period.P50S))
+			worst = max(worst, *period.LOTTR)
+		}
+		r.Periods, allHaveOne = append(r.Periods, period), allHaveOne && period.LOTTR != nil
+	}
+	if allHaveOne && len(r.Periods) > 0 {
+		r.LOTTR = &worst
+	}
+	return r
+}
+
+// summarize counts a blocked quarter hour as slower than any other. To leave it out would make the worst roads look the most reliable.
+func summarize(times []api.TravelTime, freeFlowS float64) (s api.TravelTimes) {
+	var sorted []float64
+	sum := 0.0
+	s.Without = map[string]int{}
+	for _, t := range times {
+		switch {
+		case t.Reason == api.TravelBlocked:
+			sorted = append(sorted, math.Inf(1))
+			fallthrough
+		case t.EstimateS == nil:
+			s.Without[t.Reason]++
+		case slices.ContainsFunc(t.Doubt, func(reason string) bool { return reason != api.DoubtMixed }):
+			s.Without["doubt"]++
+		default:
+			sorted, sum, s.QuarterHours = append(sorted, *t.EstimateS), sum+*t.EstimateS, s.QuarterHours+1
+		}
+	}
+	if s.QuarterHours < leastQuarterHours || freeFlowS == 0 {
+		return s
+	}
+	slices.Sort(sorted)
+	percentile := func(percent int) *float64 { // by nearest rank
+		if seconds := sorted[(percent*len(sorted)+99)/100-1]; !math.IsInf(seconds, 1) {
+			return &seconds
+		}
+		return nil
+	}
+	mean := sum / float64(s.QuarterHours)
+	s.MeanS, s.DelayS, s.TravelTimeIndex = new(inTenths(mean)), new(inTenths(max(mean-freeFlowS, 0))), new(inHundredths(mean/freeFlowS))
+	s.P50S, s.P80S, s.P95S = percentile(50), percentile(80), percentile(95)
+	if s.P95S != nil {
+		s.PlanningTimeIndex = new(inHundredths(*s.P95S / freeFlowS))
+	}
+	return s
+}

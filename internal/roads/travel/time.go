@@ -1,0 +1,123 @@
+package travel
+
+import (
+	"math"
+	"slices"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/roads"
+)
+
+const (
+	// A slow segment that takes longer than blockedS is more likely closed than passable.
+	blockedS = 300
+	// Traffic that is no faster than creepMPS stands.
+	creepMPS = 0.5
+)
+
+// Describe returns the route as the API shows it.
+func (route Route) Describe() api.Route {
+	t := route.Time(func(int) Traffic { return Traffic{} })
+	d := api.Route{Streets: []string{}, Line: api.StreetLine{Type: "LineString"}, LengthM: t.LengthM, FreeFlowS: t.FreeFlowS, AssumedLimit: t.AssumedLimit}
+	for _, leg := range route {
+		d.Segments, d.Line.Coordinates = append(d.Segments, leg.Roads.ID(leg.Segment)), append(d.Line.Coordinates, leg.Line()...)
+		if name := leg.Roads.StreetName(leg.Segment); name != "" {
+			d.Streets = append(d.Streets, name)
+		}
+	}
+	d.Streets, d.Line.Coordinates = slices.Compact(d.Streets), slices.Compact(d.Line.Coordinates)
+	return d
+}
+
+// Time estimates how long the route takes, given each leg's traffic in one window or step.
+func (route Route) Time(trafficOf func(leg int) Traffic) (t api.TravelTime) {
+	var seconds, withReadings, thin float64
+	afterJam := false
+	for i, leg := range route {
+		traffic, metres, freeMPS := trafficOf(i), leg.metres(), leg.Roads.FreeFlowMPS(leg.Segment)
+		t.LengthM, t.FreeFlowS = t.LengthM+metres, t.FreeFlowS+metres/freeMPS
+		t.AssumedLimit = t.AssumedLimit || leg.Roads.Limit(leg.Segment, leg.Roads.Classes) == 0
+		t.Doubt = append(t.Doubt, traffic.Doubt...)
+		if whyNot := leg.Roads.whyNoTime(leg.Segment, &traffic, afterJam); whyNot != "" && t.Reason == "" {
+			t.Reason, t.Segment = whyNot, leg.Roads.ID(leg.Segment)
+		}
+		if traffic.State != Measured {
+			seconds, afterJam = seconds+metres/freeMPS, false
+			continue
+		}
+		seconds, withReadings = seconds+metres/traffic.MeanMPS, withReadings+metres
+		if traffic.Evidence.Thin {
+			thin += metres
+		}
+		afterJam = !traffic.Evidence.Thin && traffic.MeanMPS < api.JamShare*freeMPS && traffic.Evidence.StaysBelow(api.JamShare*freeMPS)
+	}
+	slices.Sort(t.Doubt)
+	t.Doubt, t.Thin = slices.Compact(t.Doubt), 2*thin > t.LengthM
+	t.LengthWithReadings = inHundredths(withReadings / max(t.LengthM, 0.01))
+	if t.Reason == "" && t.LengthWithReadings < 0.5 {
+		t.Reason = api.TravelFewReadings
+	} else if t.Reason == "" {
+		t.EstimateS, t.DelayS, t.TravelTimeIndex = new(inTenths(seconds)), new(inTenths(max(seconds-t.FreeFlowS, 0))), new(inHundredths(seconds/t.FreeFlowS))
+	}
+	t.LengthM, t.FreeFlowS = inTenths(t.LengthM), inTenths(t.FreeFlowS)
+	return t
+}
+
+func inTenths(x float64) float64     { return math.Round(10*x) / 10 }
+func inHundredths(x float64) float64 { return math.Round(100*x) / 100 }
+
+// whyNoTime returns why a route over a segment has no travel time, or is empty.
+func (r Roads) whyNoTime(s roads.Segment, t *Traffic, afterJam bool) string {
+	switch {
+	case t.State == Unknown:
+		return api.TravelNoData
+	case t.State == Empty && afterJam: // An empty road behind a queue is more likely closed than free.
+		return api.TravelBlocked
+	case t.State != Measured:
+		return ""
+	case r.isImpassable(s, t.MeanMPS) && t.Evidence.Thin:
+		return api.TravelFewReadings
+	case r.isImpassable(s, t.MeanMPS) || t.standsNow():
+		return api.TravelBlocked
+	case r.isChanging(s, t):
+		return api.TravelChanging
+	}
+	return ""
+}
+
+func (r Roads) isImpassable(s roads.Segment, mps float64) bool {
+	return mps < api.JamShare*r.FreeFlowMPS(s) && r.LengthM(s) > blockedS*mps
+}
+
+// standsNow reports whether the newest readings have stood for longer than a signal's red. The window's mean shows that minutes later.
+func (t *Traffic) standsNow() bool {
+	const newS = 30
+	for _, m := range t.Recent {
+		if m.MPS > creepMPS || t.Recent[0].AgeS > newS {
+			return false
+		} else if m.AgeS-t.Recent[0].AgeS >= answer.StopS {
+			return true
+		}
+	}
+	return false
+}
+
+// isChanging reports whether the last minute's readings give quite another time than the window's mean.
+// A street's traffic slows at each red, so there only a queue that has cleared can be told.
+func (r Roads) isChanging(s roads.Segment, t *Traffic) bool {
+	var sum, moments float64
+	for _, m := range t.Recent {
+		if m.AgeS <= 60 {
+			sum, moments = sum+m.MPS, moments+1
+		}
+	}
+	if moments < 2 {
+		return false
+	}
+	byWindow, byRecent := r.LengthM(s)/t.MeanMPS, r.LengthM(s)*moments/sum
+	if r.isFreeway(s) {
+		return max(byWindow, byRecent) > max(T("fx", 2)*min(byWindow, byRecent), min(byWindow, byRecent)+T("fs", 20))
+	}
+	return byWindow > 3*byRecent && byWindow > r.LengthM(s)/r.FreeFlowMPS(s)+45
+}

@@ -1,0 +1,84 @@
+// Package travel turns the answers of a network's segments into routes' travel times and into bottlenecks.
+//
+// Its inputs are exact, and its results are estimates. It treats a live window and a step of history alike.
+// journal/travel-times.md and journal/bottlenecks.md say how its constants were chosen, and how often it is right.
+package travel
+
+import (
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/roads"
+	"github.com/gridline/gridline/internal/streets"
+)
+
+// Roads are a map, as the vehicles of some classes may drive it.
+type Roads struct {
+	*roads.Map
+	Classes reading.Classes
+}
+
+// LowestLimits stand in for a street's limit where none is posted or known, by its kind of road, in m/s.
+// Traffic that is a jam against one of these is a jam against any limit that such a road usually has.
+var LowestLimits = map[string]float64{"motorway": 22.22, "trunk": 13.89, "primary": 8.33, "secondary": 8.33, "tertiary": 8.33, "minor": 5.56}
+
+// FreeFlowMPS is a segment's limit, or else the lowest of its kind.
+func (r Roads) FreeFlowMPS(s roads.Segment) float64 {
+	if limit := r.Limit(s, r.Classes); limit > 0 {
+		return limit.MPS()
+	}
+	return LowestLimits[streets.Kinds[r.Kind(s)]]
+}
+
+// isFreeway reports whether a segment is of a road that has no signals, where traffic that crawls is never waiting its turn.
+func (r Roads) isFreeway(s roads.Segment) bool {
+	const trunk, leastMPS = 1, 22 // 80 km/h, which leaves out most ramps
+	return r.Kind(s) <= trunk && r.FreeFlowMPS(s) >= leastMPS
+}
+
+// A State says what a segment's answer shows.
+type State uint8
+
+const (
+	Unknown  State = iota // it is missing, incomplete or stale
+	Hidden                // its readings are withheld, or are mixed with another road's
+	Empty                 // it has none
+	Measured              // it has readings of its own
+)
+
+// Traffic is what one window or step shows of a segment.
+type Traffic struct {
+	State State
+	Doubt []string // why readings may be missing
+
+	// If Measured.
+	Count    uint64
+	Seconds  int     // of the window or step
+	MeanMPS  float64 // by time, which is the space-mean speed
+	Evidence answer.Evidence
+	Vehicles int
+
+	// Recent has the newest readings of each window of the last RecentS, newest first. Only a live travel time has it.
+	Recent []Moment
+}
+
+// RecentS is longer than a signal's red.
+const RecentS = 130
+
+// A Moment is the mean speed of the readings that were taken so many seconds before a window's end.
+type Moment struct {
+	AgeS int
+	MPS  float64
+}
+
+
+// TrafficOf takes a complete answer that is neither withheld nor mixed, over so many seconds.
+func TrafficOf(a *answer.Answer, evidence answer.Evidence, weight reading.Weight, seconds int) Traffic {
+	if a.Count == 0 {
+		return Traffic{State: Empty}
+	}
+	t := Traffic{State: Measured, Count: a.Count, Seconds: seconds, MeanMPS: a.Mean.MPS(), Evidence: evidence, Vehicles: int(a.Flow.Fleet.Sampling.Vehicles)}
+	if weight == reading.ByDistance {
+		t.MeanMPS = a.Flow.MeanByTime.MPS()
+	}
+	return t
+}
