@@ -30,10 +30,7 @@ func (n *network) alerts(readings record) (alerts []alert) {
 	for end := int32(liveS); end <= duration; end += stepS {
 		begun := n.Follow(open, n.queuesAt(readings, end), 1000*int64(end))
 		open = append(slices.DeleteFunc(open, func(e *travel.Event) bool {
-			return len(e.Queues) == 0 && (e.Joined != nil || 1000*int64(end)-e.LastMS >= 1000*int64(travel.T("linger", 120)) && n.IsOver(e, func(id string) (travel.Traffic, float64, bool) {
-				s, _ := n.Find(id)
-				return readings.traffic(s, end-liveS, end), n.SlowMPS(s), true
-			}))
+			return e.Joined || e.HasEnded(1000*int64(end)) && n.IsSeenToMove(e, func(s roads.Segment) travel.Traffic { return readings.traffic(s, end-liveS, end) })
 		}), begun...)
 		for _, e := range begun {
 			a := alert{second: end}

@@ -92,15 +92,6 @@ func (p Place) Thresholds(room *[1]reading.Speed) []reading.Speed {
 	return room[:]
 }
 
-// LengthM is that of a segment's line.
-func (p Place) LengthM() float64 {
-	var line streets.Line
-	for vertex := range p.Map.Line(p.Segment) {
-		line = append(line, streets.Point{float64(vertex.X) / 1e7, float64(vertex.Y) / 1e7})
-	}
-	return line.Length()
-}
-
 // AppendVertices adds a segment's line, as the coordinates of a LineString in JSON.
 func (p Place) AppendVertices(b []byte) []byte {
 	b = append(b, '[')

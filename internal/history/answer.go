@@ -277,7 +277,7 @@ func (p *pass) flush() {
 func (c *chunk) finish() {
 	for i, answered := range c.answered {
 		switch query, step := i/len(c.long), i%len(c.long); {
-		case answered:
+		case answered || c.segments != nil && !c.segments.asks[c.indexes[query]].has(step):
 		case c.long[step] < 0:
 			c.answer(query, step, &total{})
 		default:

@@ -30,7 +30,11 @@ func (m Masked) overlaps(from, to reading.Second) bool {
 
 // has spares an imported bin, since that is how masked time is replaced.
 func (m Masked) has(b *Bin) bool {
-	return (b.ImportedMS == 0 || b.ImportedMS == Backfilled) && m.overlaps(b.Start(), b.Start()+reading.Second(b.Seconds))
+	return m.hides(b.ImportedMS, b.Start(), b.Start()+reading.Second(b.Seconds))
+}
+
+func (m Masked) hides(importedMS int64, from, to reading.Second) bool {
+	return (importedMS == 0 || importedMS == Backfilled) && m.overlaps(from, to)
 }
 
 // leaveOut returns a function that calls take with all other bins.

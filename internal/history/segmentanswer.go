@@ -16,6 +16,12 @@ import (
 // A SegmentAsk is one segment whose history is asked for.
 type SegmentAsk struct {
 	Thresholds []reading.Speed // in place of the query's
+	Steps      []int32         // unless it is nil, the other steps may be left out; in order, and not of a period that is grouped by hour
+}
+
+func (a *SegmentAsk) has(step int) bool {
+	_, found := slices.BinarySearch(a.Steps, int32(step))
+	return found || a.Steps == nil
 }
 
 // SegmentNumbers returns the number that each segment which is asked for has in a version of the network, or -1 if that lacks it.
@@ -25,7 +31,7 @@ type SegmentNumbers func(version string) ([]int32, error)
 // AnswerSegments is Answer for some segments of one network query. An answer's Query is its segment's index among them.
 // A bin whose version of the network lacks a segment is missing for that.
 func (h *History) AnswerSegments(ctx context.Context, q *view.Query, asks []SegmentAsk, numbers SegmentNumbers, p *Period, emit func(*Answer)) error {
-	r := &segmentReader{History: h, query: q, numbers: numbers, byVersion: map[string][]int32{}}
+	r := &segmentReader{History: h, query: q, asks: asks, numbers: numbers, byVersion: map[string][]int32{}}
 	// Each segment stands in for a query, whose generation is its index plus 1.
 	queries := make([]*view.Query, len(asks))
 	for i, ask := range asks {
@@ -41,6 +47,7 @@ func (h *History) AnswerSegments(ctx context.Context, q *view.Query, asks []Segm
 type segmentReader struct {
 	*History
 	query   *view.Query
+	asks    []SegmentAsk
 	numbers SegmentNumbers
 
 	mu        sync.Mutex
@@ -92,6 +99,9 @@ func (r *segmentReader) read(ctx context.Context, midnight reading.Second, files
 	for listings := 1; ; listings++ {
 		rows, err := r.openRows(ctx, slices.DeleteFunc(slices.Clone(files), hasNone), r.query.ID, selected)
 		if err == nil {
+			rows.isWanted = func(generation uint64, start reading.Second) bool {
+				return r.asks[generation-1].has(int((start - p.from) / p.step))
+			}
 			err = rows.read(ctx, want.generations, numbers, want.memory, visit)
 		}
 		if !errors.Is(err, fs.ErrNotExist) || listings == mostListings {

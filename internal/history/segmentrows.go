@@ -21,6 +21,8 @@ type segmentRows struct {
 	*History
 	files []*rowsOfFile
 	rows  []storedRow // in order, with the best copy of each first
+
+	isWanted func(generation uint64, start reading.Second) bool // nil for all
 }
 
 type storedRow struct {
@@ -148,7 +150,7 @@ func (s *segmentRows) visitBest(has []int32, summer *keyed.Summer, b *Bin, visit
 	var last, bin *storedRow
 	for i, found := range has {
 		row := &s.rows[i]
-		if found == noRow || last != nil && row.key() == last.key() {
+		if found == noRow || last != nil && row.key() == last.key() || s.isWanted != nil && !s.isWanted(b.Generation, row.Start()) {
 			continue
 		}
 		if row.ArrivalMS == 0 {

@@ -198,34 +198,45 @@ func (h *historyHandlers) answer(ctx context.Context, r *historyRequest) (*huma.
 	return answers.reply(ctx, r.format, r.GroupBy, r.ranked)
 }
 
-// answers returns all steps of each place in turn. For a ranking it returns only those that it has not yet ranked.
-func (h *historyHandlers) answers(ctx context.Context, r *historyRequest) (historyEvents, error) {
+// prepare returns the queries of a request as its caller may see them, and a function that checks its period, or a part of that.
+func (h *historyHandlers) prepare(ctx context.Context, r *historyRequest) (_ []gateway.Query, periodOf func(*api.HistoryRequest) (*history.Period, error), _ error) {
 	_, c, err := h.Open()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	queries, untilMS, err := h.find(ctx, r)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if r.TZ, err = h.backend.timeZone(r.TZ); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var period *history.Period
-	access.PrincipalOf(ctx).RunExpensive(func() { period, err = history.NewPeriod(&r.HistoryRequest, c.HistoryBinS) }) // centuries take seconds
-	if bad, ok := errors.AsType[*history.FieldError](err); ok {
-		return nil, invalid(r.fields.prefix+bad.Field, "%s", bad.Problem)
-	}
-	if r.ranked != nil && period.Steps() != 1 {
-		return nil, invalid("query.order", "a ranking is of one period; leave out step_s and group_by")
-	}
-	period.CutOff(c.Schedule, untilMS)
 	least := h.backend.leastCount(ctx)
 	for i := range queries {
 		queries[i].RaiseToFloor(least)
 	}
-	if err := askOf(queries, r); err != nil {
+	return queries, func(times *api.HistoryRequest) (period *history.Period, err error) {
+		access.PrincipalOf(ctx).RunExpensive(func() { period, err = history.NewPeriod(times, c.HistoryBinS) }) // centuries take seconds
+		if bad, ok := errors.AsType[*history.FieldError](err); ok {
+			return nil, invalid(r.fields.prefix+bad.Field, "%s", bad.Problem)
+		}
+		period.CutOff(c.Schedule, untilMS)
+		return period, nil
+	}, askOf(queries, r)
+}
+
+// answers returns all steps of each place in turn. For a ranking it returns only those that it has not yet ranked.
+func (h *historyHandlers) answers(ctx context.Context, r *historyRequest) (historyEvents, error) {
+	queries, periodOf, err := h.prepare(ctx, r)
+	if err != nil {
 		return nil, err
+	}
+	period, err := periodOf(&r.HistoryRequest)
+	if err != nil {
+		return nil, err
+	}
+	if r.ranked != nil && period.Steps() != 1 {
+		return nil, invalid("query.order", "a ranking is of one period; leave out step_s and group_by")
 	}
 	places, err := h.placesOf(ctx, r, queries)
 	if err != nil {

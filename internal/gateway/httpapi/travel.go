@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"context"
-	"math"
 	"net/http"
 	"slices"
 
@@ -11,52 +10,162 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
-	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/wallclock"
+	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/roads/travel"
 )
 
-// travelHandlers estimate travel times from the answers of segments.
+// travelHandlers find routes, and estimate their travel times from the answers of segments.
 type travelHandlers struct {
 	backend *backend
 	history *historyHandlers
 }
 
 func (h *travelHandlers) register(rs *routes) {
+	notFound := []int{http.StatusNotFound}
 	register(rs, operation{
-		route: "GET /v1/queries/{id}/travel-time", right: Read, compress: true, id: "travel-time", summary: "Estimate the travel time along some segments",
+		route: "GET /v1/queries/{id}/route", right: Read, compress: true, id: "route", summary: "Find the route between two ends",
+		details: "It is the quickest at the limits, whatever the traffic. The map has no turn restrictions.", refusals: notFound,
+	}, h.describe)
+	register(rs, operation{
+		route: "GET /v1/queries/{id}/travel-time", right: Read, compress: true, id: "travel-time", summary: "Estimate a route's travel time",
 		details:  "It is that of the newest window. With from_ms and to_ms the reply is a list, which has one for each step of history.",
-		refusals: []int{http.StatusNotFound}, replies: map[string]*huma.Response{"200": content[api.TravelTime](rs, "OK", "application/json")},
+		refusals: notFound, replies: map[string]*huma.Response{"200": content[api.TravelTime](rs, "OK", "application/json")},
 	}, h.estimate)
+	register(rs, operation{
+		route: "GET /v1/queries/{id}/reliability", right: Read, id: "reliability", summary: "Estimate how a route's travel time varies",
+		details: "It goes by the whole quarter hours of a period of at most 400 days.", refusals: notFound,
+	}, h.reliability)
 }
 
-type travelRequest struct {
+// RouteChoice is the part of a URL that names a route on a query's network.
+type RouteChoice struct {
 	Named
-	Route  []string `query:"segments" required:"true" minItems:"1" maxItems:"2000" doc:"Their ids in the order of travel, with commas between them."`
-	FromMS int64    `query:"from_ms" minimum:"0" maximum:"7258118400000"`
-	ToMS   int64    `query:"to_ms" minimum:"0" maximum:"7258118400000"`
-	Steps
+	Segments    []string `query:"segments" minItems:"1" maxItems:"2000" doc:"Their ids in the order of travel, with commas between them. Give these, or an origin and a destination."`
+	Origin      string   `query:"origin" maxLength:"700" doc:"A longitude and latitude such as 24.95,60.17; a junction such as Main Street & Quay; a street, for its nearest junction; or a segment's id."`
+	Via         []string `query:"via,explode" maxItems:"20" maxLength:"700" doc:"Places of that kind which it passes, in order."`
+	Destination string   `query:"destination" maxLength:"700" doc:"Like origin."`
 }
 
-func (h *travelHandlers) estimate(ctx context.Context, in *travelRequest) (*huma.StreamResponse, error) {
-	if err := h.backend.requireQueries(ctx, "path.id", in.ID); err != nil {
+// Span is the part of a URL that chooses a period by the local clock.
+type Span struct {
+	Days  string `query:"days" maxLength:"100" doc:"Only these days, such as mon,tue or mon-fri."`
+	Hours string `query:"hours" maxLength:"100" doc:"Only these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."`
+	TZ    string `query:"tz" maxLength:"100" doc:"The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none."`
+}
+
+// request returns one for the whole steps that lie between two times.
+func (s Span) request(id string, fromMS, toMS, stepS int64) (*historyRequest, error) {
+	const longestMS = 400 * 24 * 3600 * 1000
+	stepMS := 1000 * stepS
+	fromMS, toMS = (fromMS+stepMS-1)/stepMS*stepMS, toMS/stepMS*stepMS
+	if toMS <= fromMS || toMS-fromMS > longestMS {
+		return nil, invalid("query.to_ms", "the period must have a whole step of %d s, and at most 400 days", stepS)
+	}
+	return (&Bins{FromMS: fromMS, ToMS: toMS, Steps: Steps{StepS: stepS, Days: s.Days, Hours: s.Hours, TZ: s.TZ}}).request([]string{id}, "path.id", Output{}), nil
+}
+
+// network returns a query that gives travel times and bottlenecks, once its map is loaded, and the cluster's time.
+func (b *backend) network(ctx context.Context, id string) (_ *gateway.Network, nowMS int64, _ error) {
+	if err := b.requireQueries(ctx, "path.id", id); err != nil {
+		return nil, 0, err
+	}
+	_, loading := b.mapsOf(ctx, []string{id})
+	now, err := b.catalogue()
+	switch i := slices.IndexFunc(now.networks, func(n *gateway.Network) bool { return n.Query.ID == id }); {
+	case err != nil:
+		return nil, 0, err
+	case i < 0:
+		return nil, 0, invalid("path.id", "query %q is on no network, so it has no segments", id)
+	case now.networks[i].Query.MinSpeed > 0:
+		return nil, 0, invalid("path.id", "query %q leaves out slow readings, so it shows no queues and gives no travel times", id)
+	case now.networks[i].Map == nil:
+		return nil, 0, cmp.Or[error](loading, huma.Error503ServiceUnavailable("this gateway is still loading the map"))
+	default:
+		return now.networks[i], now.millis, nil
+	}
+}
+
+// isCurrent reports whether a network has a newest window that still stands.
+func isCurrent(n *gateway.Network, nowMS int64) bool {
+	return n.Newest.Query != nil && !isStale(n.Newest.Query, n.Newest.CutoffMS(), nowMS)
+}
+
+func (in *RouteChoice) check() error {
+	switch byEnds := in.Origin != "" || in.Destination != "" || len(in.Via) > 0; {
+	case byEnds == (len(in.Segments) > 0) || byEnds && (in.Origin == "" || in.Destination == ""):
+		return invalid("query.segments", "give either segments, or an origin and a destination")
+	case len(slices.Compact(slices.Sorted(slices.Values(in.Segments)))) < len(in.Segments):
+		return invalid("query.segments", "a segment comes twice")
+	}
+	return nil
+}
+
+// routeOn returns the route on one version of a map.
+func (in *RouteChoice) routeOn(ctx context.Context, q *gateway.Query, m *gateway.Map) (route travel.Route, err error) {
+	if err := in.check(); err != nil {
 		return nil, err
 	}
-	q, err := inspect(h.backend, func(node.Now) *gateway.Query { return h.backend.standingQuery(in.ID) })
+	on := q.RoadsOf(m)
+	for _, id := range in.Segments {
+		s, found := m.Find(id)
+		if !found {
+			return nil, unknownSegment("query.segments", id)
+		}
+		route = append(route, on.WholeLeg(s))
+	}
+	if len(route) == 0 {
+		access.PrincipalOf(ctx).RunExpensive(func() { route, err = in.between(on) })
+	}
+	return route, err
+}
+
+func (in *RouteChoice) between(on travel.Roads) (travel.Route, error) {
+	var ends []travel.End
+	fields := slices.Concat([]string{"query.origin"}, slices.Repeat([]string{"query.via"}, len(in.Via)), []string{"query.destination"})
+	for i, text := range slices.Concat([]string{in.Origin}, in.Via, []string{in.Destination}) {
+		end, err := travel.FindEnd(on.Map, text, i == 0)
+		if err != nil {
+			return nil, refuse(http.StatusNotFound, fields[i], "%v", err)
+		}
+		ends = append(ends, end)
+	}
+	route, err := on.Route(ends...)
+	if err != nil {
+		return nil, refuse(http.StatusNotFound, "query.destination", "%v", err)
+	}
+	return route, nil
+}
+
+func (h *travelHandlers) describe(ctx context.Context, in *RouteChoice) (*reply[api.Route], error) {
+	n, _, err := h.backend.network(ctx, in.ID)
+	if err != nil {
+		return nil, err
+	}
+	route, err := in.routeOn(ctx, n.Query, cmp.Or(n.NextMap, n.Map))
+	if err != nil {
+		return nil, err
+	}
+	return &reply[api.Route]{route.Describe()}, nil
+}
+
+func (h *travelHandlers) estimate(ctx context.Context, in *struct {
+	RouteChoice
+	FromMS int64 `query:"from_ms" minimum:"0" maximum:"7258118400000"`
+	ToMS   int64 `query:"to_ms" minimum:"0" maximum:"7258118400000"`
+	Steps
+}) (*huma.StreamResponse, error) {
 	var body any
+	var err error
 	switch ofHistory := in.FromMS != 0 || in.ToMS != 0; {
-	case err != nil:
-	case q == nil || q.Network == "":
-		err = invalid("path.id", "query %q is on no network, so it has no segments", in.ID)
-	case q.MinSpeed > 0:
-		err = invalid("path.id", "query %q leaves out slow readings, so its speeds give no travel time", in.ID)
-	case len(slices.Compact(slices.Sorted(slices.Values(in.Route)))) < len(in.Route):
-		err = invalid("query.segments", "a segment comes twice")
 	case ofHistory && (in.FromMS == 0 || in.ToMS == 0), !ofHistory && in.Steps != Steps{}:
 		err = invalid("query.from_ms", "history needs both from_ms and to_ms")
 	case ofHistory:
-		body, err = h.past(ctx, in)
+		_, body, err = h.past(ctx, &in.RouteChoice, (&Bins{FromMS: in.FromMS, ToMS: in.ToMS, Steps: in.Steps}).request([]string{in.ID}, "path.id", Output{}), false)
 	default:
-		body, err = h.newest(ctx, in)
+		body, err = h.newest(ctx, &in.RouteChoice)
 	}
 	if err != nil {
 		return nil, err
@@ -67,105 +176,123 @@ func (h *travelHandlers) estimate(ctx context.Context, in *travelRequest) (*huma
 	}}, nil
 }
 
-func (h *travelHandlers) newest(ctx context.Context, in *travelRequest) (t api.TravelTime, _ error) {
-	if err := h.backend.requireSegments(ctx, "query.segments", []string{in.ID}, in.Route); err != nil {
-		return t, err
-	}
-	search := QuerySearch{Places: Places{QueryIDs: QueryIDs{[]string{in.ID}}, SegmentIDs: SegmentIDs{in.Route}}}
-	search.Limit = len(in.Route)
-	places, _, err := h.backend.find(ctx, &search, false)
+func (h *travelHandlers) newest(ctx context.Context, in *RouteChoice) (t api.TravelTime, _ error) {
+	const apartS = 10
+	n, nowMS, err := h.backend.network(ctx, in.ID)
 	if err != nil {
 		return t, err
 	}
-	route := make([]found, len(in.Route))
-	for i, id := range in.Route {
-		at := slices.IndexFunc(places, func(p found) bool { return p.SegmentID() == id })
-		if at < 0 {
-			return t, refuse(http.StatusNotFound, "query.segments", "segment %q is of a newer map than the newest window has", id)
-		}
-		route[i] = places[at]
-	}
-	reader := latestReader{backend: h.backend}
-	if err := reader.read(route); err != nil {
+	route, err := in.routeOn(ctx, n.Query, n.Map)
+	if err != nil {
 		return t, err
 	}
-	var converter gateway.Converter
-	return travelTimeOf(len(route), func(i int) (shown, answer.Flow) {
-		return reader.shown(i, &converter), reader.events[i].Answer.Flow
-	}), nil
+	earlier, err := inspect(h.backend, func(node.Now) []gateway.Event { return h.backend.Earlier(n, travel.RecentS, apartS) })
+	traffic := make([]travel.Traffic, len(route))
+	if isCurrent(n, nowMS) {
+		access.PrincipalOf(ctx).RunExpensive(func() { traffic = gateway.ReadRoute(route, &n.Newest, earlier) })
+	}
+	t = route.Time(func(leg int) travel.Traffic { return traffic[leg] })
+	if n.Newest.Query != nil {
+		t.StartMS, t.EndMS = n.Newest.Start().Millis(), n.Newest.Answer.End.Millis()
+	}
+	return t, err
 }
 
-func (h *travelHandlers) past(ctx context.Context, in *travelRequest) ([]api.TravelTime, error) {
-	r := (&Bins{FromMS: in.FromMS, ToMS: in.ToMS, Steps: in.Steps}).request([]string{in.ID}, "path.id", Output{})
-	r.Segments, r.fields.segments = in.Route, "query.segments"
-	events, err := h.history.answers(ctx, r)
+// answersAtOnce bounds the memory of a route's history, which is read a part of its period at a time.
+const answersAtOnce = 100_000
+
+// past returns a route, and its travel time in each step, or in each that is selected.
+func (h *travelHandlers) past(ctx context.Context, in *RouteChoice, r *historyRequest, onlySelected bool) (route travel.Route, times []api.TravelTime, _ error) {
+	n, _, err := h.backend.network(ctx, in.ID)
+	if err = cmp.Or(err, in.check()); err != nil {
+		return nil, nil, err
+	}
+	r.Segments, r.fields.segments = in.Segments, "query.segments" // which may be those of an older map
+	if len(in.Segments) == 0 {
+		if route, err = in.routeOn(ctx, n.Query, cmp.Or(n.NextMap, n.Map)); err != nil {
+			return nil, nil, err
+		}
+		r.Segments = slices.Compact(slices.Sorted(slices.Values(route.Describe().Segments)))
+	}
+	queries, periodOf, err := h.history.prepare(ctx, r)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !onlySelected { // The reply has each step, so there may be no more of them than in history's.
+		if _, err := periodOf(&r.HistoryRequest); err != nil {
+			return nil, nil, err
+		}
+	}
+	places, err := h.history.placesOf(ctx, r, queries)
+	if err != nil {
+		return nil, nil, err
+	}
+	placeOf := map[string]int{}
+	for i, p := range places {
+		placeOf[p.SegmentID()] = i
+		if len(in.Segments) > 0 {
+			route = append(route, p.Query.RoadsOf(p.Map).WholeLeg(p.Segment))
+		}
+	}
+	ids := route.Describe().Segments
+	for part := range partsOf(r.HistoryRequest, min(answersAtOnce/len(places), history.MaxSteps)) {
+		period, err := periodOf(&part)
+		if err != nil {
+			return nil, nil, err
+		}
+		events, err := h.history.read(ctx, r, places, period, false)
+		if err != nil {
+			return nil, nil, err
+		}
+		for step := range period.Steps() {
+			if period.Selects(step) || !onlySelected {
+				t := route.Time(func(leg int) travel.Traffic { return events[placeOf[ids[leg]]*period.Steps()+step].Traffic() })
+				start, end := period.Span(step)
+				t.StartMS, t.EndMS = start.Millis(), end.Millis()
+				times = append(times, t)
+			}
+		}
+	}
+	return route, times, nil
+}
+
+// partsOf divides a request into those of at most so many steps. A part ends at a midnight in UTC if it can, as the store's files do.
+func partsOf(whole api.HistoryRequest, steps int) func(func(api.HistoryRequest) bool) {
+	const dayMS = 24 * 3600 * 1000
+	return func(yield func(api.HistoryRequest) bool) {
+		for part := whole; part.FromMS < whole.ToMS; part.FromMS = part.ToMS {
+			if stepMS := 1000 * whole.StepS; stepMS > 0 {
+				part.ToMS = min(part.FromMS+stepMS*min(int64(steps), (whole.ToMS-part.FromMS)/stepMS), whole.ToMS)
+				if midnight := part.ToMS / dayMS * dayMS; part.ToMS < whole.ToMS && midnight > part.FromMS && (midnight-part.FromMS)%stepMS == 0 {
+					part.ToMS = midnight
+				}
+			}
+			if !yield(part) {
+				return
+			}
+		}
+	}
+}
+
+func (h *travelHandlers) reliability(ctx context.Context, in *struct {
+	RouteChoice
+	FromMS int64 `query:"from_ms" required:"true" minimum:"0" maximum:"7258118400000"`
+	ToMS   int64 `query:"to_ms" required:"true" minimum:"0" maximum:"7258118400000"`
+	Span
+}) (*reply[api.Reliability], error) {
+	r, err := in.request(in.ID, in.FromMS, in.ToMS, travel.QuarterHourS)
 	if err != nil {
 		return nil, err
 	}
-	var converter gateway.Converter
-	times := make([]api.TravelTime, len(events)/len(in.Route))
-	for step := range times {
-		times[step] = travelTimeOf(len(in.Route), func(i int) (shown, answer.Flow) {
-			e := &events[i*len(times)+step]
-			return shownPeriod(e, &converter), e.Answer.Flow
-		})
+	route, times, err := h.past(ctx, &in.RouteChoice, r, true)
+	if err != nil {
+		return nil, err
 	}
-	return times, nil
-}
-
-// travelTimeOf adds up the segments of a route, whose answers are of one window or step.
-func travelTimeOf(segments int, answerOf func(int) (shown, answer.Flow)) (t api.TravelTime) {
-	var seconds, withReadings, thin float64
-	afterJam := false
-	for i := range segments {
-		s, flow := answerOf(i)
-		metres, limit := s.LengthM(), s.LimitMPS()
-		if limit == 0 {
-			limit, t.AssumedLimit = lowestLimits[s.Labels().Get("road")], true
-		}
-		mps, whyNot := s.speedOfTravel(flow, afterJam)
-		if whyNot != "" && t.Reason == "" {
-			t.Reason, t.Segment = whyNot, s.SegmentID()
-		}
-		t.LengthM, t.FreeFlowS, afterJam = t.LengthM+metres, t.FreeFlowS+metres/limit, s.jam
-		seconds += metres / cmp.Or(mps, limit)
-		if a := s.answer; a != nil {
-			t.StartMS, t.EndMS = a.StartMS, a.EndMS
-			if a.Count > 0 && !a.IsMixed() {
-				withReadings += metres
-			}
-			if a.Thin && !a.IsMixed() {
-				thin += metres
-			}
-			t.Doubt = append(t.Doubt, a.Doubt...)
-		}
+	zone, err := wallclock.Zone(r.TZ)
+	if err != nil {
+		return nil, err
 	}
-	slices.Sort(t.Doubt)
-	t.Doubt, t.Thin = slices.Compact(t.Doubt), 2*thin > t.LengthM
-	t.LengthWithReadings = math.Round(100*withReadings/max(t.LengthM, 0.01)) / 100
-	if t.Reason == "" && t.LengthWithReadings < 0.5 {
-		t.Reason = api.TravelFewReadings
-	} else if t.Reason == "" {
-		t.EstimateS = new(inTenths(seconds))
-	}
-	t.LengthM, t.FreeFlowS = inTenths(t.LengthM), inTenths(t.FreeFlowS)
-	return t
-}
-
-func inTenths(x float64) float64 { return math.Round(10*x) / 10 }
-
-// speedOfTravel returns a segment's mean by time, or 0 if it has no readings of its own. Or it says why its route has no travel time.
-func (s shown) speedOfTravel(flow answer.Flow, afterJam bool) (mps float64, whyNot string) {
-	a := s.answer
-	switch {
-	case a == nil || s.traffic == api.TrafficStale || a.Status == api.Incomplete || a.Status == api.Gap:
-		return 0, api.TravelNoData
-	case a.IsMixed() || a.Status == api.Withheld:
-		return 0, ""
-	case a.ReadingsStand(), a.Count == 0 && afterJam: // An empty road behind a queue is more likely closed than free.
-		return 0, api.TravelBlocked
-	case a.Count == 0:
-		return 0, ""
-	}
-	return s.Query.MeanByTime(a, flow), ""
+	reliability := route.Reliability(times, zone)
+	reliability.StartMS, reliability.EndMS = r.FromMS, r.ToMS
+	return &reply[api.Reliability]{reliability}, nil
 }

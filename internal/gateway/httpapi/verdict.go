@@ -5,6 +5,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/roads/travel"
 )
 
 // A verdict is what an answer says of its road, or why it says nothing. Rankings, metrics and maps all go by it.
@@ -70,7 +71,7 @@ func judgeReadings(e *gateway.Event, a *api.Answer) verdict {
 	v := verdict{traffic: api.TrafficMoving, shown: true, meanMPS: q.MeanByTime(a, e.Answer.Flow)}
 	limit := e.Place().LimitMPS()
 	if limit < 0.01 { // which is saved as 0
-		limit = lowestLimits[e.Place().Labels().Get("road")]
+		limit = travel.LowestLimits[e.Place().Labels().Get("road")]
 		v.assumedLimit = limit
 	}
 	if a.Standstill() {
@@ -97,10 +98,6 @@ func judgeReadings(e *gateway.Event, a *api.Answer) verdict {
 	v.ranked, v.delay = true, lost*float64(evidence.Others)/float64(e.Answer.End-e.Start())
 	return v
 }
-
-// lowestLimits stand in for a street's limit where none is posted or known, by its label road. Traffic that is a jam against one of these is
-// a jam against any limit that such a road usually has. Faster traffic gets no rank.
-var lowestLimits = map[string]float64{"motorway": 22.22, "trunk": 13.89, "primary": 8.33, "secondary": 8.33, "tertiary": 8.33, "minor": 5.56}
 
 func (v verdict) public() *api.Verdict {
 	public := &api.Verdict{Traffic: v.traffic, Jam: v.jam, AssumedLimitMPS: v.assumedLimit}

@@ -102,6 +102,12 @@ func (s *Summer) Read(record []byte, weight reading.Weight) (_ *Sum, ok bool) {
 	return sum, ok
 }
 
+// SampleOf returns the count and the sum of the speeds of a record from a file. It reads no entries, so it is far quicker than Read.
+func SampleOf(record []byte, weight reading.Weight) answer.Sample {
+	_, totals := (&numbers{bytes: record}).head(weight)
+	return totals.Sample(weight)
+}
+
 func put(b []byte, numbers ...uint64) []byte {
 	for _, n := range numbers {
 		b = binary.AppendUvarint(b, n)
@@ -249,14 +255,19 @@ func (r *numbers) take(n uint64) []byte {
 	return r.bytes[first:r.at]
 }
 
-func (s *Summer) addRecord(record []byte, step reading.Second) {
-	r, sum := numbers{bytes: record}, &s.sum
-	flags := r.next()
-	t := sketch.Totals{Count: r.next(), Standing: r.next(), Sum: r.next()}
+// head reads what each record begins with.
+func (r *numbers) head(weight reading.Weight) (flags uint64, t sketch.Totals) {
+	flags, t.Count, t.Standing, t.Sum = r.next(), r.next(), r.next(), r.next()
 	t.Weight = t.Count
-	if sum.weight == reading.ByDistance {
+	if weight == reading.ByDistance {
 		t.Weight = r.next()
 	}
+	return flags, t
+}
+
+func (s *Summer) addRecord(record []byte, step reading.Second) {
+	r, sum := numbers{bytes: record}, &s.sum
+	flags, t := r.head(sum.weight)
 	if flags&hasCloseCalls != 0 {
 		sum.CloseCalls += r.next()
 	}

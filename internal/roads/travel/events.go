@@ -2,28 +2,33 @@ package travel
 
 import (
 	"slices"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/roads"
 )
+
+// LingerMS is how long a bottleneck outlasts its queue, which a thin feed shows only now and then.
+const LingerMS = 120_000
 
 // An Event is a bottleneck that is followed from one window or step to the next.
 type Event struct {
-	// Segments are the ids of those that its queue last had, with its head first. Ids outlast a version of the map.
-	Segments []string
-	// Queues are those of the newest window that are this event's, the greatest delay first. A thin feed often shows one as several.
-	Queues []*Queue
-	// Joined is the older event that has taken over its queue, if any.
-	Joined *Event
-	LastMS int64
+	Segments []string // the ids of those that it last had. Ids outlast a version of the map.
+	LastMS   int64    // the end of the last window in which it had a queue
+
+	// Of the newest window.
+	Queues []*Queue // the greatest delay first. A thin feed often shows one queue as several.
+	Joined bool     // it has none, since an older event has taken its queue
 }
 
-// Follow gives each queue to the oldest of some events with which it shares a segment. The events are in order of age.
-// It returns the events that begin, of the queues that are left and are sure.
+// Follow gives each queue of a window to the oldest event with which it shares a segment. The events are in order of age.
+// It returns the events that begin, which are those of the other queues that are sure.
 func (r Roads) Follow(events []*Event, queues []Queue, endMS int64) (begun []*Event) {
 	having := map[string][]int{}
 	for i, e := range events {
 		for _, id := range e.Segments {
 			having[id] = append(having[id], i)
 		}
-		e.Queues, e.Joined = nil, nil
+		e.Queues, e.Joined = nil, false
 	}
 	for i := range queues {
 		q := &queues[i]
@@ -31,23 +36,19 @@ func (r Roads) Follow(events []*Event, queues []Queue, endMS int64) (begun []*Ev
 		for _, s := range q.Segments {
 			sharing = append(sharing, having[r.ID(s.Segment)]...)
 		}
-		if len(sharing) == 0 {
-			if q.Sure {
-				begun = append(begun, &Event{Queues: []*Queue{q}})
-			}
-			continue
-		}
-		oldest := events[slices.Min(sharing)]
-		oldest.Queues = append(oldest.Queues, q)
 		for _, j := range sharing {
-			if events[j] != oldest {
-				events[j].Joined = oldest
-			}
+			events[j].Joined = true
+		}
+		if len(sharing) > 0 {
+			oldest := events[slices.Min(sharing)]
+			oldest.Queues = append(oldest.Queues, q)
+		} else if q.Sure {
+			begun = append(begun, &Event{Queues: []*Queue{q}})
 		}
 	}
 	for _, e := range slices.Concat(events, begun) {
 		if len(e.Queues) > 0 {
-			e.Segments, e.Joined, e.LastMS = nil, nil, endMS
+			e.Segments, e.Joined, e.LastMS = nil, false, endMS
 		}
 		for _, q := range e.Queues {
 			for _, s := range q.Segments {
@@ -58,15 +59,53 @@ func (r Roads) Follow(events []*Event, queues []Queue, endMS int64) (begun []*Ev
 	return begun
 }
 
-// IsOver reports whether an event that has no queue has been seen to end. Nothing but moving traffic shows that: an empty road may be closed.
-func (r Roads) IsOver(e *Event, trafficOf func(id string) (t Traffic, slowMPS float64, onMap bool)) bool {
+// HasEnded reports whether an event has joined another, or has had no queue for LingerMS.
+func (e *Event) HasEnded(endMS int64) bool { return e.Joined || endMS-e.LastMS >= LingerMS }
+
+// IsSeenToMove reports whether a window shows that an event's traffic moves. An empty road may be closed, or its feed may be down.
+func (r Roads) IsSeenToMove(e *Event, trafficOf func(roads.Segment) Traffic) bool {
 	moves, onMap := false, false
 	for _, id := range e.Segments {
-		t, slowMPS, has := trafficOf(id)
-		if has && (t.State == Unknown || len(t.Doubt) > 0 && t.State != Hidden) {
+		s, found := r.Find(id)
+		if !found {
+			continue
+		}
+		t := trafficOf(s)
+		if t.State == Unknown || inDoubt(t.Doubt) {
 			return false
 		}
-		onMap, moves = onMap || has, moves || has && t.State == Measured && (t.MeanMPS >= slowMPS || t.IsSlow(slowMPS) || t.Evidence.PassingMPS >= slowMPS)
+		onMap, moves = true, moves || t.State == Measured && max(t.MeanMPS, t.Evidence.PassingMPS) > creepMPS
 	}
 	return moves || !onMap
+}
+
+// LookBack moves the start of a queue's bottleneck to an earlier time, if its segments had a queue then. It is given ever earlier times.
+// The bottleneck stays AtLeast until its segments are seen to have had none for LingerMS.
+func (r Roads) LookBack(b *api.Bottleneck, q *Queue, atMS int64, trafficOf func(roads.Segment) Traffic) {
+	if !b.AtLeast || atMS >= b.StartMS {
+		return
+	}
+	var slow []Slow
+	known := true
+	for _, s := range q.Segments {
+		t := trafficOf(s.Segment)
+		known = known && t.State != Unknown
+		if t.IsSlow(r.SlowMPS(s.Segment)) {
+			slow = append(slow, Slow{s.Segment, t})
+		}
+	}
+	SortSlow(slow)
+	const longestUnknownMS = 2 * 1000 * QuarterHourS // between the oldest window that a gateway keeps and the start of history's newest step
+	switch since := b.StartMS - atMS; {
+	case since > longestUnknownMS:
+	case len(r.Queues(slow)) > 0:
+		b.StartMS = atMS
+	case known && since >= LingerMS:
+		b.AtLeast = false
+	}
+}
+
+// SortSlow puts segments in the order that Queues needs.
+func SortSlow(slow []Slow) {
+	slices.SortFunc(slow, func(a, b Slow) int { return int(a.Segment - b.Segment) })
 }

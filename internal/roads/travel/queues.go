@@ -5,114 +5,90 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/roads"
 	"github.com/gridline/gridline/internal/streets"
+)
+
+const (
+	// freewayShare of its limit makes a freeway slow. A street is slow at api.JamShare.
+	freewayShare = 0.7
+	// LeastCount is how many readings a slow segment has at least, and half of them are not its slowest vehicle's.
+	LeastCount = 4
+	// Without that vehicle, its mean is at most this much above the speed that makes it slow.
+	allowance = 1.1
+
+	// Streets have a queue at every signal. One is a bottleneck if it costs each vehicle more than a red,
+	// by so many readings, on segments that have so many vehicles.
+	sureS, leastPassing, leastVehicles = answer.StopS, 20, 3
+	// It then lasts for as long as it costs this much.
+	lastingS = 60
+
+	// A queue goes on across segments of this length in all that are not slow, since a thin feed leaves holes in it.
+	longestHoleM = 200
 )
 
 // SlowMPS is the mean speed below which a segment may be part of a queue.
 func (r Roads) SlowMPS(s roads.Segment) float64 {
 	if r.isFreeway(s) {
-		return T("fshare", 0.6) * r.FreeFlowMPS(s)
+		return freewayShare * r.FreeFlowMPS(s)
 	}
-	return T("share", api.JamShare) * r.FreeFlowMPS(s)
+	return api.JamShare * r.FreeFlowMPS(s)
 }
 
-// A Slow is a segment of a queue.
+// IsSlow reports whether traffic is below a speed, such as its segment's SlowMPS, and not only for one vehicle, which may be parked.
+func (t *Traffic) IsSlow(mps float64) bool {
+	return t.State == Measured && t.MeanMPS < mps && t.Count >= LeastCount && t.Evidence.Passing >= LeastCount/2 && t.Evidence.PassingMPS < allowance*mps
+}
+
+// A Slow is a segment whose traffic is.
 type Slow struct {
 	Segment roads.Segment
 	Traffic
 }
 
-// IsSlow reports whether a segment's traffic is below a speed, such as its SlowMPS, by more than one vehicle's.
-func (t *Traffic) IsSlow(mps float64) bool {
-	return t.State == Measured && t.MeanMPS < mps && t.Count >= uint64(T("leastCount", 4)) && t.Evidence.Passing >= uint64(T("leastPassing", 2)) && t.Evidence.PassingMPS < T("allow", 1.25)*mps
-}
-
-// A Queue is neighbouring slow segments in one window or step.
+// A Queue is neighbouring slow segments in one window or step. It may have branches.
 type Queue struct {
-	Segments []Slow // the head first, and each after the one that it leads to
-	LengthM  float64
-	DelayS   float64
+	Segments []Slow  // the head first, and each after the one that it leads to
+	LengthM  float64 // of its longest branch
+	DelayS   float64 // what its slowest branch costs a vehicle, unless it is blocked
 	Blocked  bool
-	Delay    float64
-	Sure     bool
-	Lasts    bool
+	Delay    float64 // readings a second, times the share of their time that they lose, without each segment's slowest vehicle
+	Sure     bool    // it makes a bottleneck; otherwise it only keeps one going
 }
 
-// Queues joins slow segments, which are in order. It returns the queues by their delay, the greatest first.
+// A link is where a slow segment leads.
+type link struct {
+	to    int // among the slow ones, or -1
+	holeM float64
+}
+
+// Queues joins slow segments, which are in order. It returns the greatest delay first.
 func (r Roads) Queues(slow []Slow) (queues []Queue) {
-	find := func(s roads.Segment) (int, bool) {
-		return slices.BinarySearchFunc(slow, s, func(a Slow, s roads.Segment) int { return cmp.Compare(a.Segment, s) })
-	}
-	leadsTo, behind := make([]int, len(slow)), make([][]int, len(slow))
+	links, seenBy := make([]link, len(slow)), make([]int, len(slow))
 	for i := range slow {
-		leadsTo[i] = -1
-		s := slow[i].Segment
-		for gap := 0.0; gap <= T("gap", 60); gap += r.LengthM(s) {
-			next, j, found := r.onward(s, find)
-			if found {
-				leadsTo[i] = j
-			}
-			if found || next < 0 {
-				break
-			}
-			s = next
-		}
+		links[i] = r.linkOf(slow[i].Segment, slow)
 	}
-	for i := range slow { // Round a block, the ring is cut where it is first met.
-		_ = i
-	}
-	seen := make([]int, len(slow))
-	for i := range slow {
+	for i := range slow { // A gridlock goes round a block, and has its head where that ring is first met.
 		j := i
-		for seen[j] == 0 && leadsTo[j] >= 0 {
-			seen[j], j = i+1, leadsTo[j]
+		for seenBy[j] == 0 && links[j].to >= 0 {
+			seenBy[j], j = i+1, links[j].to
 		}
-		if seen[j] == i+1 {
-			leadsTo[j] = -1
-		}
-	}
-	for i, j := range leadsTo {
-		if j >= 0 {
-			behind[j] = append(behind[j], i)
+		if seenBy[j] == i+1 {
+			links[j] = link{to: -1}
 		}
 	}
-	type sums struct{ metres, seconds, sure float64 }
-	toHead := make([]sums, len(slow))
-	for head, j := range leadsTo {
-		if j >= 0 {
+	behind := make([][]int, len(slow))
+	for i, l := range links {
+		if l.to >= 0 {
+			behind[l.to] = append(behind[l.to], i)
+		}
+	}
+	for head, l := range links {
+		if l.to >= 0 {
 			continue
 		}
-		var q Queue
-		sureS, others, freeway := 0.0, uint64(0), uint64(0)
-		for members := []int{head}; len(members) > 0; members = members[1:] {
-			i := members[0]
-			s, sum := &slow[i], sums{}
-			if i != head {
-				sum = toHead[leadsTo[i]]
-			}
-			metres, free := r.LengthM(s.Segment), r.FreeFlowMPS(s.Segment)
-			sum.metres, sum.seconds = sum.metres+metres, sum.seconds+metres/s.MeanMPS-metres/free
-			if T("coh", 0) > 0 {
-				if float64(s.Vehicles) >= T("coh", 0) {
-					sum.sure += max(metres/max(s.Evidence.PassingMPS, T("floor", 0.3))-metres/free, 0)
-					others += s.Evidence.Passing
-				}
-			} else if !s.Evidence.Thin {
-				sum.sure += max(metres/max(s.Evidence.MeanMPS, T("floor", 0.3))-metres/free, 0)
-				others += s.Evidence.Others
-			}
-			if r.isFreeway(s.Segment) {
-				freeway += s.Evidence.Passing
-			}
-			toHead[i], members = sum, append(members, behind[i]...)
-			q.Segments, q.LengthM, q.DelayS, sureS = append(q.Segments, *s), max(q.LengthM, sum.metres), max(q.DelayS, sum.seconds), max(sureS, sum.sure)
-			q.Blocked = q.Blocked || r.isImpassable(s.Segment, s.MeanMPS)
-			q.Delay += float64(s.Evidence.Passing) * max(1-s.Evidence.PassingMPS/free, 0) / float64(s.Seconds)
-		}
-		q.Sure = freeway >= uint64(T("fothers", 4)) || sureS >= T("sureS", 90) && others >= uint64(T("others", 10))
-		q.Lasts = freeway > 0 || q.DelayS >= T("lastS", 60)
-		if q.Sure || q.Lasts {
+		if q, counts := r.queueFrom(head, slow, links, behind); counts {
 			queues = append(queues, q)
 		}
 	}
@@ -120,12 +96,70 @@ func (r Roads) Queues(slow []Slow) (queues []Queue) {
 	return queues
 }
 
-// onward returns the slow segment that goes on most nearly straight from the end of another, or else the one that goes straight on, or -1.
-func (r Roads) onward(s roads.Segment, find func(roads.Segment) (int, bool)) (straight roads.Segment, slow int, found bool) {
+// queueFrom adds up the segments that lead to a head. It reports false if they are no more than a signal explains.
+func (r Roads) queueFrom(head int, slow []Slow, links []link, behind [][]int) (q Queue, counts bool) {
+	type branch struct { // from the head back to a segment
+		tail                      int
+		metres, lostS, surelyLost float64
+	}
+	var surelyLost float64
+	var onStreets, onFreeways uint64 // readings, without each segment's slowest vehicle's
+	for branches := []branch{{tail: head}}; len(branches) > 0; branches = branches[1:] {
+		b := branches[0]
+		s := &slow[b.tail]
+		metres, freeMPS := r.LengthM(s.Segment), r.FreeFlowMPS(s.Segment)
+		b.metres, b.lostS = b.metres+links[b.tail].holeM+metres, b.lostS+metres/s.MeanMPS-metres/freeMPS
+		if r.isFreeway(s.Segment) {
+			onFreeways += s.Evidence.Passing
+		} else if s.Vehicles >= leastVehicles {
+			onStreets, b.surelyLost = onStreets+s.Evidence.Passing, b.surelyLost+max(metres/s.surelyBelowMPS(freeMPS)-metres/freeMPS, 0)
+		}
+		q.Segments, q.LengthM, q.DelayS, surelyLost = append(q.Segments, *s), max(q.LengthM, b.metres), max(q.DelayS, b.lostS), max(surelyLost, b.surelyLost)
+		q.Blocked = q.Blocked || r.isImpassable(s.Segment, s.MeanMPS)
+		q.Delay += float64(s.Evidence.Passing) * max(1-s.Evidence.PassingMPS/freeMPS, 0) / float64(s.Seconds)
+		for _, b.tail = range behind[b.tail] {
+			branches = append(branches, b)
+		}
+	}
+	q.Sure = onFreeways >= LeastCount || surelyLost >= sureS && onStreets >= leastPassing
+	return q, q.Sure || onFreeways > 0 || q.DelayS >= lastingS
+}
+
+// surelyBelowMPS is a street's mean without its slowest vehicle. One red can fill a short window, so there standing readings are left out too.
+func (t *Traffic) surelyBelowMPS(freeMPS float64) float64 {
+	const leastMPS = 0.3 // or a few metres of standing traffic would cost any time
+	switch {
+	case t.Seconds >= 2*answer.StopS:
+		return max(t.Evidence.PassingMPS, leastMPS)
+	case t.Count-t.Standing < leastPassing:
+		return freeMPS
+	}
+	return max(t.Evidence.PassingMPS*float64(t.Count)/float64(t.Count-t.Standing), leastMPS)
+}
+
+// linkOf follows the road from a segment's end to the next slow one.
+func (r Roads) linkOf(s roads.Segment, slow []Slow) link {
+	const mostInHole = 8 // segments, which may have no length
+	for holeM, passed := 0.0, 0; holeM <= longestHoleM && passed <= mostInHole; passed++ {
+		straight, to := r.onward(s, slow)
+		if to >= 0 {
+			return link{to, holeM}
+		} else if straight < 0 {
+			break
+		}
+		s, holeM = straight, holeM+r.LengthM(straight)
+	}
+	return link{to: -1}
+}
+
+// onward returns the segment that goes straight on from the end of another, and the index of the slow one that turns least. Either may be -1.
+func (r Roads) onward(s roads.Segment, slow []Slow) (straight roads.Segment, to int) {
+	const overM = 10 // a bearing is taken
+	straight, to = -1, -1
+	leastTurn, leastSlowTurn := 45.0, 135.0
 	line, length := r.Points(s), r.LengthM(s)
-	before, _ := line.At(max(length-10, 0))
-	bearing, leastTurn, leastSlowTurn := streets.Bearing(before, line.End()), 45.0, T("turn", 135)
-	straight = -1
+	before, _ := line.At(max(length-overM, 0))
+	bearing := streets.Bearing(before, line.End())
 	for junction, metres := range r.Junctions(s) {
 		if metres < length {
 			continue
@@ -134,14 +168,36 @@ func (r Roads) onward(s roads.Segment, find func(roads.Segment) (int, bool)) (st
 			if r.SameStreet(s, p.Segment) || p.Metres >= r.LengthM(p.Segment) {
 				continue
 			}
-			after, _ := r.Points(p.Segment).At(p.Metres + 10)
+			after, _ := r.Points(p.Segment).At(p.Metres + overM)
 			turn := streets.Turn(bearing, streets.Bearing(line.End(), after))
-			if i, isSlow := find(p.Segment); isSlow && turn < leastSlowTurn {
-				slow, found, leastSlowTurn = i, true, turn
+			i, isSlow := slices.BinarySearchFunc(slow, p.Segment, func(a Slow, s roads.Segment) int { return cmp.Compare(a.Segment, s) })
+			if isSlow && turn < leastSlowTurn {
+				to, leastSlowTurn = i, turn
 			} else if turn < leastTurn {
 				straight, leastTurn = p.Segment, turn
 			}
 		}
 	}
-	return straight, slow, found
+	return straight, to
+}
+
+// Describe returns some queues, which are of one window or step, as one bottleneck without its times. The first has its head.
+func (r Roads) Describe(queues ...*Queue) (b api.Bottleneck) {
+	head := queues[0].Segments[0].Segment
+	b.Head, b.Name = r.ID(head), string(r.AppendName(nil, head))
+	var delayS, metres, seconds float64
+	for _, q := range queues {
+		b.LengthM, b.Delay, b.Blocked, delayS = b.LengthM+q.LengthM, b.Delay+q.Delay, b.Blocked || q.Blocked, delayS+q.DelayS
+		for _, s := range q.Segments {
+			b.Segments, b.Lines, b.Doubt = append(b.Segments, r.ID(s.Segment)), append(b.Lines, r.Points(s.Segment)), append(b.Doubt, s.Doubt...)
+			metres, seconds = metres+r.LengthM(s.Segment), seconds+r.LengthM(s.Segment)/s.MeanMPS
+		}
+	}
+	b.LengthM = inTenths(b.LengthM)
+	if !b.Blocked && seconds > 0 {
+		b.DelayS, b.SpeedMPS = new(inTenths(delayS)), inHundredths(metres/seconds)
+	}
+	slices.Sort(b.Doubt)
+	b.Doubt = slices.Compact(b.Doubt)
+	return b
 }

@@ -63,7 +63,7 @@ func summarize(times []api.TravelTime, freeFlowS float64) (s api.TravelTimes) {
 			fallthrough
 		case t.EstimateS == nil:
 			s.Without[t.Reason]++
-		case slices.ContainsFunc(t.Doubt, func(reason string) bool { return reason != api.DoubtMixed }):
+		case inDoubt(t.Doubt):
 			s.Without["doubt"]++
 		default:
 			sorted, sum, s.QuarterHours = append(sorted, *t.EstimateS), sum+*t.EstimateS, s.QuarterHours+1

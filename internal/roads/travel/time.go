@@ -117,7 +117,7 @@ func (r Roads) isChanging(s roads.Segment, t *Traffic) bool {
 	}
 	byWindow, byRecent := r.LengthM(s)/t.MeanMPS, r.LengthM(s)*moments/sum
 	if r.isFreeway(s) {
-		return max(byWindow, byRecent) > max(T("fx", 2)*min(byWindow, byRecent), min(byWindow, byRecent)+T("fs", 20))
+		return max(byWindow, byRecent) > max(1.5*min(byWindow, byRecent), min(byWindow, byRecent)+15)
 	}
 	return byWindow > 3*byRecent && byWindow > r.LengthM(s)/r.FreeFlowMPS(s)+45
 }

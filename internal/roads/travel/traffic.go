@@ -5,6 +5,9 @@
 package travel
 
 import (
+	"slices"
+
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/roads"
@@ -48,16 +51,16 @@ const (
 // Traffic is what one window or step shows of a segment.
 type Traffic struct {
 	State State
-	Doubt []string // why readings may be missing
+	Doubt []string // as in its answer
 
 	// If Measured.
-	Count    uint64
-	Seconds  int     // of the window or step
-	MeanMPS  float64 // by time, which is the space-mean speed
-	Evidence answer.Evidence
-	Vehicles int
+	Count, Standing uint64
+	Seconds         int     // of the window or step
+	MeanMPS         float64 // by time, which is the space-mean speed
+	Vehicles        int     // an estimate
+	Evidence        answer.Evidence
 
-	// Recent has the newest readings of each window of the last RecentS, newest first. Only a live travel time has it.
+	// Recent has the newest readings of the windows of the last RecentS, newest first. Only a live travel time needs it.
 	Recent []Moment
 }
 
@@ -70,15 +73,27 @@ type Moment struct {
 	MPS  float64
 }
 
-
 // TrafficOf takes a complete answer that is neither withheld nor mixed, over so many seconds.
 func TrafficOf(a *answer.Answer, evidence answer.Evidence, weight reading.Weight, seconds int) Traffic {
 	if a.Count == 0 {
 		return Traffic{State: Empty}
 	}
-	t := Traffic{State: Measured, Count: a.Count, Seconds: seconds, MeanMPS: a.Mean.MPS(), Evidence: evidence, Vehicles: int(a.Flow.Fleet.Sampling.Vehicles)}
-	if weight == reading.ByDistance {
-		t.MeanMPS = a.Flow.MeanByTime.MPS()
+	t := Traffic{State: Measured, Count: a.Count, Standing: a.Standing, Seconds: seconds, MeanMPS: MeanByTime(a, weight), Vehicles: int(a.Flow.Fleet.Sampling.Vehicles), Evidence: evidence}
+	if t.Vehicles == 0 && !evidence.Thin { // The readings name no vehicles, so those that one stop leaves stand in for the others'.
+		t.Vehicles, t.Evidence.Passing, t.Evidence.PassingMPS = leastVehicles, evidence.Others, evidence.MeanMPS
 	}
 	return t
+}
+
+// MeanByTime is in m/s.
+func MeanByTime(a *answer.Answer, weight reading.Weight) float64 {
+	if weight == reading.ByDistance {
+		return a.Flow.MeanByTime.MPS()
+	}
+	return a.Mean.MPS()
+}
+
+// inDoubt reports whether readings may be missing.
+func inDoubt(doubt []string) bool {
+	return slices.ContainsFunc(doubt, func(reason string) bool { return reason != api.DoubtMixed })
 }

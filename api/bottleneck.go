@@ -1,0 +1,32 @@
+package api
+
+// A Bottleneck is neighbouring slow segments, taken as one event. Its figures are estimates.
+// In a period it stands for all events that had one head, and its queue is the worst of those.
+type Bottleneck struct {
+	Head     string         `json:"head" doc:"The id of the segment at the front of the queue."`
+	Name     string         `json:"name" doc:"That segment's."`
+	Segments []string       `json:"segments" nullable:"false" doc:"Those of the queue, from its front."`
+	Lines    [][][2]float64 `json:"lines" nullable:"false" doc:"Their lines, as the coordinates of a MultiLineString."`
+	LengthM  float64        `json:"length_m" doc:"Of the queue's longest branch, in whole segments."`
+	SpeedMPS float64        `json:"speed_mps" doc:"Over its segments. It is 0 if it is blocked."`
+	DelayS   *float64       `json:"delay_s,omitempty" doc:"What it costs a vehicle against the limits. Absent if it is blocked."`
+	Blocked  bool           `json:"blocked,omitempty" doc:"Some segment takes over five minutes."`
+	Delay    float64        `json:"delay" doc:"Readings a second, times the share of their time that they lose, without each segment's slowest vehicle. The newest bottlenecks are ranked by it."`
+	Doubt    []string       `json:"doubt,omitempty" doc:"The reasons for doubt of its segments' answers."`
+
+	StartMS   int64 `json:"start_ms" doc:"When its segments began to be slow. In a period: when the event with the worst queue began."`
+	DurationS int64 `json:"duration_s" doc:"Since then. In a period: of all its events."`
+	AtLeast   bool  `json:"at_least,omitempty" doc:"It may have begun earlier. The gateway looks back six hours, as far as it has answers and history."`
+
+	Events    int     `json:"events,omitempty" doc:"In a period: how many there were."`
+	LostHours float64 `json:"lost_hours,omitempty" doc:"In a period, which is ranked by it: delay times hours. If every vehicle reports each second, it is the vehicle-hours lost."`
+}
+
+// Bottlenecks are the worst of a window or a period, in order.
+type Bottlenecks struct {
+	Bottlenecks []Bottleneck `json:"bottlenecks" nullable:"false"`
+	Total       int          `json:"total" doc:"How many there are, which may be more than the limit."`
+	StartMS     int64        `json:"start_ms"`
+	EndMS       int64        `json:"end_ms"`
+	Covered     float64      `json:"covered" doc:"The share of the chosen segments that have a complete answer, or of their bins that history has. The others may hide bottlenecks."`
+}

@@ -1,0 +1,95 @@
+package travel
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/api"
+)
+
+// A Ranking follows the bottlenecks of a period through its steps, and adds them up by their heads.
+type Ranking struct {
+	Roads Roads
+
+	open   []*Event
+	of     map[*Event]*tally
+	byHead map[string]*tally
+}
+
+// A tally is of one event, or of all that have had one head.
+type tally struct {
+	events      int
+	seconds     int64
+	lostHours   float64
+	startMS     int64    // of the event that has the worst step
+	worst       []*Queue // that step's
+	worstDelay  float64
+	hoursByHead map[string]float64 // of one event
+}
+
+// Add takes the slow segments of the next step, which are in order.
+func (r *Ranking) Add(slow []Slow, startMS, endMS int64) {
+	if r.of == nil {
+		r.of, r.byHead = map[*Event]*tally{}, map[string]*tally{}
+	}
+	r.close(startMS)
+	for _, e := range r.Roads.Follow(r.open, r.Roads.Queues(slow), endMS) {
+		r.open, r.of[e] = append(r.open, e), &tally{events: 1, startMS: startMS, hoursByHead: map[string]float64{}}
+	}
+	for _, e := range r.open {
+		if len(e.Queues) == 0 {
+			continue
+		}
+		t, delay := r.of[e], 0.0
+		for _, q := range e.Queues {
+			delay += q.Delay
+		}
+		hours := delay * float64(endMS-startMS) / 3_600_000
+		t.seconds, t.lostHours = t.seconds+(endMS-startMS)/1000, t.lostHours+hours
+		t.hoursByHead[e.Segments[0]] += hours
+		if delay > t.worstDelay || t.worst == nil {
+			t.worst, t.worstDelay = nil, delay
+			for _, q := range e.Queues { // copies, so that the step's other queues can be freed
+				t.worst = append(t.worst, new(*q))
+			}
+		}
+	}
+}
+
+// close adds each event that has ended to the head behind which it lost most time. A queue that clears from the front moves its head back.
+func (r *Ranking) close(atMS int64) {
+	r.open = slices.DeleteFunc(r.open, func(e *Event) bool {
+		if !e.HasEnded(atMS) {
+			return false
+		}
+		t := r.of[e]
+		delete(r.of, e)
+		head := slices.MaxFunc(slices.Sorted(maps.Keys(t.hoursByHead)), func(a, b string) int { return cmp.Compare(t.hoursByHead[a], t.hoursByHead[b]) })
+		all := cmp.Or(r.byHead[head], new(tally))
+		all.events, all.seconds, all.lostHours, r.byHead[head] = all.events+1, all.seconds+t.seconds, all.lostHours+t.lostHours, all
+		if t.worstDelay > all.worstDelay || all.worst == nil {
+			all.startMS, all.worst, all.worstDelay = t.startMS, t.worst, t.worstDelay
+		}
+		return true
+	})
+}
+
+// Worst ends the period. It returns the heads behind which most time was lost, and how many there are in all.
+func (r *Ranking) Worst(limit int) (worst []api.Bottleneck, total int) {
+	const never = 1 << 62
+	r.close(never)
+	heads := slices.SortedFunc(maps.Keys(r.byHead), func(a, b string) int {
+		return cmp.Or(cmp.Compare(r.byHead[b].lostHours, r.byHead[a].lostHours), cmp.Compare(a, b))
+	})
+	worst = []api.Bottleneck{}
+	for _, head := range heads[:min(limit, len(heads))] {
+		t := r.byHead[head]
+		b := r.Roads.Describe(t.worst...)
+		s, _ := r.Roads.Find(head)
+		b.Head, b.Name = head, string(r.Roads.AppendName(nil, s))
+		b.StartMS, b.DurationS, b.Events, b.LostHours = t.startMS, t.seconds, t.events, t.lostHours
+		worst = append(worst, b)
+	}
+	return worst, len(heads)
+}
