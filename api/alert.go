@@ -16,6 +16,10 @@ type Rule struct {
 
 	BelowShareOfLimit *float64 `json:"below_share_of_limit,omitempty" exclusiveMinimum:"0" maximum:"5" doc:"In place of below_mps: this share of the query's limit_mps, such as 0.4."`
 	AboveShareOfLimit *float64 `json:"above_share_of_limit,omitempty" exclusiveMinimum:"0" maximum:"5" doc:"In place of above_mps: this share of the query's limit_mps, such as 1.2."`
+	BelowShareOfUsual *float64 `json:"below_share_of_usual,omitempty" exclusiveMinimum:"0" maximum:"1" doc:"In place of below_mps: this share of the same figure in the same hour of the last 14 days, on working days or on weekends. With bottleneck: a segment is slow only below this share of its usual mean too."`
+
+	Bottleneck bool    `json:"bottleneck,omitempty" doc:"With a query on a network: fire once for each bottleneck, in place of a speed of each segment."`
+	MinLengthM float64 `json:"min_length_m,omitempty" minimum:"0" maximum:"1000000" doc:"With bottleneck: only once its queue is so long."`
 
 	Mean   bool `json:"mean,omitempty" doc:"Evaluate the mean in place of a percentile."`
 	ByTime bool `json:"by_time,omitempty" doc:"With mean: count each reading once, whatever the query's weight, as the ranking does. By distance, a few fast vehicles outweigh a queue."`

@@ -28,5 +28,5 @@ type Bottlenecks struct {
 	Total       int          `json:"total" doc:"How many there are, which may be more than the limit."`
 	StartMS     int64        `json:"start_ms"`
 	EndMS       int64        `json:"end_ms"`
-	Covered     float64      `json:"covered" doc:"The share of the chosen segments that have a complete answer, or of their bins that history has. The others may hide bottlenecks."`
+	Covered     float64      `json:"covered" doc:"The share of the chosen segments that do not lack data, or of their bins that history has. The others may hide bottlenecks."`
 }

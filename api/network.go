@@ -26,4 +26,5 @@ type Network struct {
 // Networks is a list of networks, in order of name.
 type Networks struct {
 	Networks []Network `json:"networks" nullable:"false"`
+	Queries  []string  `json:"queries,omitempty" doc:"The ids of the queries that are on them."`
 }

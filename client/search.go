@@ -23,7 +23,9 @@ type Search struct {
 	Order    string // of a ranking: api.ByDelay, the default, or api.ByShareOfLimit
 }
 
-func (s Search) parameters() string {
+func (s Search) parameters() string { return "?" + s.values().Encode() }
+
+func (s Search) values() url.Values {
 	v := url.Values{"query": s.Queries, "segment": s.Segments}
 	if s.Text != "" {
 		v.Set("search", s.Text)
@@ -37,7 +39,7 @@ func (s Search) parameters() string {
 	if s.Limit > 0 {
 		v.Set("limit", fmt.Sprint(s.Limit))
 	}
-	return "?" + v.Encode()
+	return v
 }
 
 // FindQueries returns the queries that match, in order of id.

@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/streets"
 )
 
 type alertCommand struct {
@@ -32,11 +33,14 @@ type alertAddCommand struct {
 	Mean              bool              `xor:"measure" help:"Evaluate the mean in place of a percentile."`
 	MeanByTime        bool              `xor:"measure" help:"Evaluate the mean with each reading counted once, as the ranking does. It is the default for slow traffic: by distance, a few fast vehicles hide a queue."`
 	ShareOver         *float64          `xor:"measure" placeholder:"SPEED" help:"Evaluate the share above one of the query's speeds in place of a percentile. --below and --above are then percentages."`
-	Below             *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when it is certainly below this."`
-	Above             *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when it is certainly above this."`
-	BelowShareOfLimit *float64          `required:"" xor:"side" placeholder:"PERCENT" help:"Fire when it is certainly below this percentage of the query's own limit."`
-	AboveShareOfLimit *float64          `required:"" xor:"side" placeholder:"PERCENT" help:"Fire when it is certainly above this percentage of the query's own limit."`
-	Hold              *flags.Span       `placeholder:"60s" help:"How long that, or a lack of data, must last. By default 60s, or 50s for slow traffic."`
+	Below             *float64          `xor:"side" placeholder:"SPEED" help:"Fire when it is certainly below this."`
+	Above             *float64          `xor:"side" placeholder:"SPEED" help:"Fire when it is certainly above this."`
+	BelowShareOfLimit *float64          `xor:"side" placeholder:"PERCENT" help:"Fire when it is certainly below this percentage of the query's own limit."`
+	AboveShareOfLimit *float64          `xor:"side" placeholder:"PERCENT" help:"Fire when it is certainly above this percentage of the query's own limit."`
+	BelowShareOfUsual *float64          `placeholder:"PERCENT" help:"Fire when it is certainly below this percentage of what it was in this hour of the last two weeks' working days, or weekends."`
+	Bottleneck        bool              `xor:"side,measure" help:"Fire once for each bottleneck on a network, by default that of the query streets. With --below-share-of-usual, only for unusual ones."`
+	MinLength         float64           `placeholder:"METRES" help:"With --bottleneck: only once its queue is so long."`
+	Hold              *flags.Span       `placeholder:"60s" help:"How long that, or a lack of data, must last. By default 60s, or 50s for slow traffic, or none for a bottleneck."`
 	ReportEvery       flags.Span        `placeholder:"30s" help:"The longest time between a vehicle's reports. A silence of over twice that starts a jam's hold time again. By default the query's window."`
 	Webhook           string            `placeholder:"URL" help:"Where to post alerts. The gateways must allow it, with --webhook-allow."`
 	WebhookFormat     string            `enum:",plain,alertmanager,slack" default:"" placeholder:"FORMAT" help:"plain, alertmanager or slack. By default the URL decides."`
@@ -53,12 +57,20 @@ func (*alertAddCommand) Help() string {
   gridline alert add jam -q harbor --below 15 --hold 2m --webhook http://localhost:9093/api/v2/alerts
   gridline alert add speeding -q school --share-over 30 --above 15
   gridline alert add quay --search "quay street northbound" --below 10
-  gridline alert add main-roads -l 'road=~trunk|primary' --below-share-of-limit 40 --hold 2m --report-every 30s`
+  gridline alert add main-roads -l 'road=~trunk|primary' --below-share-of-limit 40 --hold 2m --report-every 30s
+  gridline alert add incidents --bottleneck --below-share-of-usual 60`
 }
 
 func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	if percent := cmp.Or(c.BelowShareOfLimit, c.AboveShareOfLimit); percent != nil && !(2 <= *percent && *percent <= 500 && c.ShareOver == nil) {
+	switch ofLimit, ofUsual := cmp.Or(c.BelowShareOfLimit, c.AboveShareOfLimit), c.BelowShareOfUsual; {
+	case (cmp.Or(c.Below, c.Above, ofLimit) == nil) == (ofUsual == nil) && !c.Bottleneck:
+		return errors.New("give one of --below, --above, --below-share-of-limit, --above-share-of-limit, --below-share-of-usual and --bottleneck")
+	case ofLimit != nil && !(2 <= *ofLimit && *ofLimit <= 500 && c.ShareOver == nil):
 		return errors.New("a share of the limit is a percentage from 2 to 500, such as 40, and does not go with --share-over")
+	case ofUsual != nil && !(2 <= *ofUsual && *ofUsual <= 100 && c.ShareOver == nil):
+		return errors.New("a share of the usual speed is a percentage from 2 to 100, such as 60, and does not go with --share-over")
+	case c.Bottleneck:
+		c.Query = cmp.Or(c.Query, streets.QueryID)
 	}
 	rule := api.Rule{Query: c.Query, Selector: string(c.Selector), Quantile: cmp.Or(c.Percentile, new(percentile(50))).quantile(), HoldS: c.holdS(), ReportS: int(c.ReportEvery), Webhook: c.Webhook, WebhookFormat: c.WebhookFormat, Labels: c.Label}
 	c.setCondition(&rule)
@@ -86,7 +98,7 @@ func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 	}
 	if q, _ := apiClient.Query(ctx, c.Query); q.MixedWith != "" {
 		return c.say(a, "Rule %s has no data for as long as %s is marked as mixed with %s.", a.ID, q.ID, q.MixedWith)
-	} else if q.ID != "" && q.LimitMPS == 0 && c.Below == nil && c.Above == nil {
+	} else if q.ID != "" && q.LimitMPS == 0 && cmp.Or(c.BelowShareOfLimit, c.AboveShareOfLimit) != nil {
 		return c.say(a, "Rule %s gives no verdict until %s has a limit: gridline query change %[2]q --limit SPEED", a.ID, q.ID)
 	}
 	return c.say(a, "Rule %s fires when %s.", a.ID, c.condition(a.Rule))
@@ -128,13 +140,17 @@ func (c *alertAddCommand) setSegments(ctx context.Context, apiClient *client.Cli
 	return nil
 }
 
-func (c *alertAddCommand) isBelow() bool { return c.Below != nil || c.BelowShareOfLimit != nil }
+func (c *alertAddCommand) isBelow() bool {
+	return cmp.Or(c.Below, c.BelowShareOfLimit, c.BelowShareOfUsual) != nil
+}
 
 // holdS is by default shorter than a query's default window for slow traffic, or a bus that seldom reports could never outlast it.
 func (c *alertAddCommand) holdS() int {
 	switch {
 	case c.Hold != nil:
 		return int(*c.Hold)
+	case c.Bottleneck: // It has lasted, or it would not be one.
+		return 0
 	case c.isBelow():
 		return 50
 	}
@@ -142,11 +158,21 @@ func (c *alertAddCommand) holdS() int {
 }
 
 func (c *alertAddCommand) setCondition(r *api.Rule) {
-	limit := *cmp.Or(c.Below, c.Above, c.BelowShareOfLimit, c.AboveShareOfLimit)
+	if c.BelowShareOfUsual != nil {
+		r.BelowShareOfUsual = new(*c.BelowShareOfUsual / 100)
+	}
+	r.Bottleneck, r.MinLengthM = c.Bottleneck, c.MinLength
+	if r.Bottleneck {
+		r.Quantile = 0
+		return
+	}
+	limit := *cmp.Or(c.Below, c.Above, c.BelowShareOfLimit, c.AboveShareOfLimit, c.BelowShareOfUsual)
 	below, above, value := &r.BelowMPS, &r.AboveMPS, c.toMPS(limit)
 	if c.ShareOver != nil {
 		r.ThresholdMPS = new(c.toMPS(*c.ShareOver))
 		below, above, value = &r.BelowShare, &r.AboveShare, limit/100
+	} else if c.BelowShareOfUsual != nil {
+		below, value = &r.BelowShareOfUsual, limit/100
 	} else if c.Below == nil && c.Above == nil {
 		below, above, value = &r.BelowShareOfLimit, &r.AboveShareOfLimit, limit/100
 	}
@@ -183,6 +209,9 @@ func (f unitFlag) condition(r api.Rule) string {
 	if r.ReportS > 0 {
 		lasting += fmt.Sprintf(", with reports every %d s", r.ReportS)
 	}
+	if r.Bottleneck {
+		return r.Query + " has " + bottleneckCondition(r) + " " + lasting
+	}
 	if r.ThresholdMPS != nil {
 		return fmt.Sprintf("the share of %s over %s is %s %.10g%% %s", r.Query, f.speed(*r.ThresholdMPS), side, 100**cmp.Or(r.BelowShare, r.AboveShare), lasting)
 	}
@@ -192,10 +221,24 @@ func (f unitFlag) condition(r api.Rule) string {
 	} else if r.Mean {
 		what = "the mean"
 	}
+	if r.BelowShareOfUsual != nil {
+		return fmt.Sprintf("%s of %s is below %.10g%% of what is usual for the hour %s", what, r.Query, 100**r.BelowShareOfUsual, lasting)
+	}
 	if share := cmp.Or(r.BelowShareOfLimit, r.AboveShareOfLimit); share != nil {
 		return fmt.Sprintf("%s of %s is %s %.10g%% of its limit %s", what, r.Query, side, 100**share, lasting)
 	}
 	return fmt.Sprintf("%s of %s is %s %s %s", what, r.Query, side, f.speed(*cmp.Or(r.BelowMPS, r.AboveMPS)), lasting)
+}
+
+func bottleneckCondition(r api.Rule) string {
+	words := "a bottleneck"
+	if r.MinLengthM > 0 {
+		words += fmt.Sprintf(" of %.10g m or more", r.MinLengthM)
+	}
+	if r.BelowShareOfUsual != nil {
+		words += fmt.Sprintf(" below %.10g%% of the usual speeds", 100**r.BelowShareOfUsual)
+	}
+	return words
 }
 
 type alertListCommand struct {

@@ -128,6 +128,8 @@ There you can draw an area, empty the stadium, or kill a station. Or, in another
 
     %[3]s watch downtown%[4]s
     %[3]s query list --search unioninkatu%[4]s
+    %[3]s travel %[8]q %[9]q%[4]s
+    %[3]s bottlenecks%[4]s
     %[3]s status%[4]s
     curl -H "Authorization: Bearer %[6]s" %[5]s/v1/queries/downtown/latest
 
@@ -147,7 +149,7 @@ func (c *demoCommand) welcome(running *cluster.Cluster) error {
 	}
 	token := running.Manifest().Token // which ends with the demo, so it may be printed anywhere
 	serving.Page = serving.API[0] + "/#token=" + token
-	return c.say(serving, demoBanner, demo.Cars, serving.Page, invocation(), where, serving.API[0], token, demo.TimeZone)
+	return c.say(serving, demoBanner, demo.Cars, serving.Page, invocation(), where, serving.API[0], token, demo.TimeZone, demo.Trip[0], demo.Trip[1])
 }
 
 // invocation is what to type in order to run this program.

@@ -22,17 +22,19 @@ type commands struct {
 	Machine machineCommands `cmd:"" group:"Running a cluster" help:"Start this machine's part of a cluster, and restart nodes that die; or remove a machine."`
 
 	// Using a cluster.
-	Query   queryCommand   `cmd:"" group:"Using a cluster" help:"Add, list, show, change and remove standing queries, or ask once."`
-	Network networkCommand `cmd:"" group:"Using a cluster" help:"Put, list, save and remove road networks."`
-	Apply   applyCommand   `cmd:"" group:"Using a cluster" help:"Make the queries and alert rules agree with a folder of files."`
-	Dump    dumpCommand    `cmd:"" group:"Using a cluster" help:"Write the queries and alert rules as a folder for apply."`
-	Watch   watchCommand   `cmd:"" group:"Using a cluster" help:"Print answers as they come."`
-	Worst   worstCommand   `cmd:"" group:"Using a cluster" help:"Rank the worst jams, now or in a period."`
-	History historyCommand `cmd:"" group:"Using a cluster" help:"Print, save, compare, import and remove the history of queries."`
-	Alert   alertCommand   `cmd:"" group:"Using a cluster" help:"Add, list and remove alert rules."`
-	Export  exportCommand  `cmd:"" group:"Using a cluster" help:"Record answers in a CSV or Parquet file."`
-	Status  statusCommand  `cmd:"" group:"Using a cluster" help:"Show the nodes, their load and their lag."`
-	Plan    planCommand    `cmd:"" group:"Using a cluster" help:"Show the cells that are split and the forms of delivery, and why."`
+	Query       queryCommand       `cmd:"" group:"Using a cluster" help:"Add, list, show, change and remove standing queries, or ask once."`
+	Network     networkCommand     `cmd:"" group:"Using a cluster" help:"Put, list, save and remove road networks."`
+	Apply       applyCommand       `cmd:"" group:"Using a cluster" help:"Make the queries and alert rules agree with a folder of files."`
+	Dump        dumpCommand        `cmd:"" group:"Using a cluster" help:"Write the queries and alert rules as a folder for apply."`
+	Watch       watchCommand       `cmd:"" group:"Using a cluster" help:"Print answers as they come."`
+	Worst       worstCommand       `cmd:"" group:"Using a cluster" help:"Rank the worst jams, now or in a period."`
+	Travel      travelCommand      `cmd:"" group:"Using a cluster" help:"Estimate a route's travel time now, or how it has varied."`
+	Bottlenecks bottlenecksCommand `cmd:"" group:"Using a cluster" help:"Rank the bottlenecks of a road network, now or in a period."`
+	History     historyCommand     `cmd:"" group:"Using a cluster" help:"Print, save, compare, import and remove the history of queries."`
+	Alert       alertCommand       `cmd:"" group:"Using a cluster" help:"Add, list and remove alert rules."`
+	Export      exportCommand      `cmd:"" group:"Using a cluster" help:"Record answers in a CSV or Parquet file."`
+	Status      statusCommand      `cmd:"" group:"Using a cluster" help:"Show the nodes, their load and their lag."`
+	Plan        planCommand        `cmd:"" group:"Using a cluster" help:"Show the cells that are split and the forms of delivery, and why."`
 
 	// Administering a cluster.
 	Token        tokenCommand        `cmd:"" group:"Administering a cluster" help:"Make, list and revoke tokens."`

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
-	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
@@ -22,12 +21,8 @@ type worstCommand struct {
 	Limit int    `short:"n" default:"20" help:"How many to list."`
 	Order string `default:"delay" enum:"delay,share_of_limit" help:"By delay, or by share_of_limit, with standstills first."`
 
-	From    *flags.LocalTime `placeholder:"TIME" help:"Rank a period of history that begins then: 2027-03-01, 07:30 today, 2h ago, or 7d for the midnight seven days ago. By default the newest answers are ranked."`
-	To      *flags.LocalTime `placeholder:"TIME" help:"End of the period, which is not part of it. By default now."`
-	Days    string           `placeholder:"mon-fri" help:"Only these days of the period."`
-	Hours   string           `placeholder:"7-10" help:"Only these hours of the period: 7-10 is from 7:00 to before 10:00."`
-	Partial bool             `help:"Use the bins that are there, even if some are missing. Only jams then have a rank."`
-	zoneFlag
+	pastFlags
+	Partial bool `help:"Use the bins that are there, even if some are missing. Only jams then have a rank."`
 	unitFlag
 	jsonFlag
 	flags.Cluster
@@ -44,9 +39,6 @@ func (c *worstCommand) Run(ctx context.Context, apiClient *client.Client) error 
 	if c.Limit < 1 {
 		return errors.New("--limit: give 1 or more")
 	}
-	if c.From == nil && (c.Days+c.Hours != "" || c.Partial || c.To != nil) {
-		return errors.New("--to, --days, --hours and --partial are of a period; give --from too")
-	}
 	worst, err := c.fetch(ctx, apiClient)
 	if err != nil {
 		return err
@@ -56,23 +48,14 @@ func (c *worstCommand) Run(ctx context.Context, apiClient *client.Client) error 
 
 func (c *worstCommand) fetch(ctx context.Context, apiClient *client.Client) (worst api.LatestAnswers, err error) {
 	search := client.Search{Text: c.Search, BBox: c.Box.degrees(), Selector: string(c.Selector), Limit: c.Limit, Order: c.Order}
-	if c.From == nil {
+	period, err := c.period(ctx, apiClient, stepFlags{Partial: c.Partial})
+	if err != nil {
+		return worst, err
+	} else if period == nil {
 		return apiClient.Worst(ctx, search)
 	}
-	if err := c.chooseZone(ctx, apiClient); err != nil {
-		return worst, err
-	}
-	city, err := apiClient.City(ctx)
-	if err != nil {
-		return worst, err
-	}
-	period := periodFlags{stepFlags: stepFlags{Days: c.Days, Hours: c.Hours, Partial: c.Partial, zoneFlag: c.zoneFlag}}
-	r, err := period.request(*c.From, *cmp.Or(c.To, new(flags.At(time.Now()))), int64(city.HistoryBinS))
-	if err != nil {
-		return worst, err
-	}
 	defer showWaiting("Reading history")()
-	return apiClient.WorstIn(ctx, search, api.Period{FromMS: r.FromMS, ToMS: r.ToMS, Days: r.Days, Hours: r.Hours, TZ: r.TZ, Partial: r.Partial})
+	return apiClient.WorstIn(ctx, search, *period)
 }
 
 func (c *worstCommand) printRanking(w *tabwriter.Writer, worst *api.LatestAnswers) {

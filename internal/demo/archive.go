@@ -48,10 +48,13 @@ func (p past) streets(ctx context.Context, apiClient *client.Client, from, to ti
 func (p past) importProbes(ctx context.Context, apiClient *client.Client, im *importer.Importer, perS int, from, to time.Time) error {
 	im.Zone, im.TrustSpeeds = from.Location(), true
 	im.Cover(from, to)
-	roads, sink := driving.NewRoads(p.stretches), im.Sink()
+	roads, lately, sink := driving.NewRoads(p.stretches), driving.NewRoads(p.withRoadworks()), im.Sink()
 	var rows []readfile.Row
 	for minute := from; minute.Before(to); minute = minute.Add(time.Minute) {
 		rows = rows[:0]
+		if !minute.Before(p.roadworks) {
+			roads = lately
+		}
 		roads.Probe(minute, perS, p.random, func(name string, r reading.Reading) {
 			r.Speed = reading.Speed(float64(r.Speed) * p.factor(name, minute))
 			r.Position = p.City.Grid.Box.Clamp(r.Position)

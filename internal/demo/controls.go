@@ -77,7 +77,7 @@ func Relay(socket string) http.Handler {
 }
 
 func (c *controls) describeTown(w http.ResponseWriter, _ *http.Request) {
-	writeJSON(w, map[string]any{"stadium": stadium})
+	writeJSON(w, map[string]any{"stadium": stadium, "trip": Trip})
 }
 
 func (c *controls) describeState(w http.ResponseWriter, _ *http.Request) {

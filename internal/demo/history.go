@@ -36,7 +36,7 @@ type histogram [100]float64
 func (t Town) MakeUpHistory(ctx context.Context, apiClient *client.Client, hasBins, hasArchive func()) error {
 	bin, now := time.Duration(t.City.HistoryBinS)*time.Second, time.Now().In(t.City.Zone())
 	current := now.Truncate(bin)
-	p := past{Town: t, random: rand.New(rand.NewPCG(seed, 0)), calmed: wallclock.StartOfDay(now, -7)}
+	p := past{Town: t, random: rand.New(rand.NewPCG(seed, 0)), calmed: wallclock.StartOfDay(now, -7), roadworks: wallclock.StartOfDay(now, -1)}
 	for day, to := 0, current; day <= HistoryDays+1; day++ { // one more, for a browser whose days begin earlier
 		from := wallclock.StartOfDay(now, -day)
 		if err := p.send(ctx, apiClient, from, to); err != nil {
@@ -65,8 +65,8 @@ func (t Town) MakeUpHistory(ctx context.Context, apiClient *client.Client, hasBi
 
 type past struct {
 	Town
-	random *rand.Rand
-	calmed time.Time
+	random            *rand.Rand
+	calmed, roadworks time.Time // since when
 }
 
 // factor is how much faster a stretch was at some time than it is now.

@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/gridline/gridline/api"
@@ -51,6 +53,21 @@ var (
 	stadium  = streets.Point{24.9465, 60.1745} // the field in Kaisaniemi park
 	downtown = streets.Point{24.9425, 60.1672}
 )
+
+// Trip is the ends of a route that passes the roadworks.
+var Trip = []string{"Unioninkatu & Liisankatu", "Mannerheimintie & Kaivokatu"}
+
+// withRoadworks returns the stretches as they have been driven for some days: one street crawls, so that there is a bottleneck to find.
+func (t Town) withRoadworks() []streets.Stretch {
+	const crawlMPS = 2
+	stretches := slices.Clone(t.stretches)
+	for i, s := range stretches {
+		if strings.HasPrefix(s.Name, "Pohjoisesplanadi westbound") && strings.Contains(s.Name, "Korkeavuorenkatu") {
+			stretches[i].LimitMPS = crawlMPS
+		}
+	}
+	return stretches
+}
 
 var (
 	//go:embed helsinki/helsinki.osm.pbf
@@ -95,7 +112,7 @@ func NewTown(ctx context.Context) (t Town, err error) {
 // Traffic returns the town's vehicles.
 func (t Town) Traffic(crowd *load.Stadium) load.Source {
 	vehicles := driving.New(t.City, seed)
-	vehicles.AddCars(driving.NewRoads(t.stretches), Cars)
+	vehicles.AddCars(driving.NewRoads(t.withRoadworks()), Cars)
 	for _, route := range t.routes {
 		vehicles.AddBuses(driving.NewRoads(route.Stretches), busesPerRoute)
 	}
@@ -103,7 +120,7 @@ func (t Town) Traffic(crowd *load.Stadium) load.Source {
 	return load.Delayed(vehicles.Fill, busDelay, func(r reading.Reading) bool { return r.Attributes.Class() == reading.Bus })
 }
 
-// Ask registers the town's queries, and an alert that the stadium's crowd sets off.
+// Ask registers the town's queries, an alert that the stadium's crowd sets off, and one for bottlenecks.
 func (t Town) Ask(ctx context.Context, apiClient *client.Client) error {
 	for id, q := range t.districts() {
 		q.RefreshS = 1
@@ -121,6 +138,9 @@ func (t Town) Ask(ctx context.Context, apiClient *client.Client) error {
 		if _, err := apiClient.PutCollection(ctx, streets.Collection(template, route.Stretches)); err != nil {
 			return fmt.Errorf("the queries of bus %s: %w", route.Name, err)
 		}
+	}
+	if _, err := apiClient.PutRule(ctx, "bottlenecks", api.Rule{Query: streets.QueryID, Bottleneck: true}); err != nil {
+		return err
 	}
 	crawl := 10 / 3.6
 	_, err := apiClient.PutRule(ctx, "stadium-jam", api.Rule{Query: "stadium", Quantile: 0.85, BelowMPS: &crawl, HoldS: 5})

@@ -44,15 +44,19 @@ func (r *TrafficReader) Read(whole *Event, s roads.Segment) travel.Traffic {
 	return r.row.Traffic()
 }
 
-// Slow returns those of some segments, which are in order, that may be part of a queue, and how many have no complete answer.
+// MinObserved is the observed share below which an answer that shows nothing amiss counts as missing data.
+const MinObserved = 0.5
+
+// Slow returns those of some segments, which are in order, that may be part of a queue, and how many lack data.
 func (r *TrafficReader) Slow(whole *Event, segments []roads.Segment) (slow []travel.Slow, lacking int) {
 	on := whole.Query.RoadsOf(whole.Table.Map)
 	for _, s := range segments {
 		r.rows.Read(whole, s, &r.row)
-		switch a := &r.row.Answer; {
-		case r.row.Gap != "" || !a.Complete():
+		a := &r.row.Answer
+		if r.row.Gap != "" || !a.Complete() || a.Observed < MinObserved || a.Count == 0 && a.SilentStations > 0 {
 			lacking++
-		case a.Count >= travel.LeastCount && travel.MeanByTime(a, whole.Query.Weight) < on.SlowMPS(s):
+		}
+		if a.Count >= travel.LeastCount && travel.MeanByTime(a, whole.Query.Weight) < on.SlowMPS(s) {
 			if t := r.row.Traffic(); t.IsSlow(on.SlowMPS(s)) {
 				slow = append(slow, travel.Slow{Segment: s, Traffic: t})
 			}

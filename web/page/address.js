@@ -4,10 +4,10 @@ import { getPlace, useToken } from "./api.js";
 import { MAP_MEASURES, mapMeasures } from "./colours.js";
 import { $ } from "./dom.js";
 import { UNITS } from "./format.js";
-import { centre, chosen, chosenID, chosenQuery, measure, pickedColouring, search, study, ticked, unit, vehicles, vehiclesOfAddress, view, watch } from "./state.js";
+import { centre, chosen, chosenID, chosenQuery, measure, pickedColouring, search, study, ticked, trip, unit, vehicles, vehiclesOfAddress, view, watch } from "./state.js";
 
 // Any other field is one of the History tab's form.
-const FIELDS = ["token", "view", "search", "query", "with", "colour", "figure", "vehicles", "unit", "map"];
+const FIELDS = ["token", "view", "search", "query", "with", "colour", "figure", "vehicles", "unit", "map", "through"];
 
 let tickedIDs; // from the address, until their queries have been loaded
 let acted = false; // whether the user has just clicked or chosen something
@@ -20,8 +20,9 @@ export function readAddress() {
   if (fields.has("map")) centre.set(fields.get("map"));
   if (UNITS.includes(fields.get("unit"))) takeUnit(fields.get("unit"));
   search.set(($("search").value = fields.get("search") ?? ""));
-  view.set(["history", "cluster"].includes(fields.get("view")) ? fields.get("view") : "traffic");
+  view.set(["travel", "history", "cluster"].includes(fields.get("view")) ? fields.get("view") : "traffic");
   if (fields.has("show")) study.set(Object.fromEntries([...fields].filter(([key]) => !FIELDS.includes(key))));
+  if (view.value === "travel") trip.set(fields.getAll("through"));
   pickedColouring.set(fields.get("colour"));
   measure.set(mapMeasures().includes(fields.get("figure")) ? fields.get("figure") : MAP_MEASURES[0]);
   vehicles.set(fields.get("vehicles") ?? "");
@@ -50,6 +51,7 @@ function currentFields() {
   if (search.value) fields.set("search", search.value);
   if (chosenID.value) fields.set("query", chosenID.value);
   if (view.value === "history") for (const id of tickedIDs ?? ticked.value?.map((query) => query.id) ?? []) fields.append("with", id);
+  if (view.value === "travel") for (const place of trip.value) fields.append("through", place);
   if (pickedColouring.value) fields.set("colour", pickedColouring.value);
   if (measure.value !== MAP_MEASURES[0]) fields.set("figure", measure.value);
   if (vehicles.value || vehiclesOfAddress.value || chosen()?.classes || chosen()?.tags) fields.set("vehicles", vehicles.value);
@@ -68,7 +70,7 @@ export function startAddress() {
     }, { capture: true });
   }
   const stepOf = (fields) => String(new URLSearchParams([...fields].filter(([key, value]) => value && key !== "search" && key !== "map")));
-  watch([view, search, chosenID, chosenQuery, study, ticked, pickedColouring, measure, vehicles, unit, centre], () => {
+  watch([view, search, chosenID, chosenQuery, study, ticked, trip, pickedColouring, measure, vehicles, unit, centre], () => {
     const [was, is] = [new URLSearchParams(location.hash.slice(1)), currentFields()];
     if (acted && stepOf(was) !== stepOf(is)) {
       acted = false;

@@ -4,7 +4,7 @@ import { change, get, getPlace, nullIfGone, pathOf } from "./api.js";
 import { $, attempt, h, onSubmit, show } from "./dom.js";
 import { naming, ofPlace, shownID } from "./ids.js";
 import { alerts, chosen, chosenID, chosenQuery, loadAlerts, reachable, unit, watch } from "./state.js";
-import { capital, followUnit, percentile, hundredths, nameOf, span, threshold, typedID, typedSpeed, formatInt } from "./format.js";
+import { capital, followUnit, percentile, hundredths, length, nameOf, span, threshold, typedID, typedSpeed, formatInt } from "./format.js";
 import { timeOfDay } from "./time.js";
 
 const MAX_LISTED = 50;
@@ -65,15 +65,20 @@ const isTaken = (name) => alerts.value.some(({ id }) => id === name);
 
 // condition says when a rule is breached.
 export function condition(rule) {
+  const ofUsual = rule.below_share_of_usual && ` below ${hundredths(rule.below_share_of_usual)}% of the usual speed`;
+  if (rule.bottleneck) return `a bottleneck${rule.min_length_m ? ` of ${length(rule.min_length_m)} or more` : ""}${ofUsual ?? ""}`;
   const side = "below_mps" in rule || "below_share" in rule || "below_share_of_limit" in rule ? "below" : "above";
   if ("threshold_mps" in rule) return `share over ${threshold(rule.threshold_mps)} ${side} ${hundredths(rule[`${side}_share`])}%`;
+  const figure = rule.by_time ? "mean by time" : rule.mean ? "mean" : percentile(rule.quantile ?? 0);
+  if (ofUsual) return figure + ofUsual;
   const share = rule[`${side}_share_of_limit`];
   const speed = share ? `${hundredths(share)}% of the limit` : threshold(rule[`${side}_mps`]);
-  return `${rule.by_time ? "mean by time" : rule.mean ? "mean" : percentile(rule.quantile ?? 0)} ${side} ${speed}`;
+  return `${figure} ${side} ${speed}`;
 }
 
 // extent says since when a rule fires or, if it has a selector, at how many places it is in its state.
-function extent({ state, matches, since_ms }) {
+function extent({ state, matches, since_ms, bottleneck }) {
+  if (bottleneck && (state === "firing" || state === "pending")) return ` at ${formatInt(matches[state])}`;
   if (matches?.[state]) return ` at ${formatInt(matches[state])} of ${formatInt(Object.values(matches).reduce((sum, n) => sum + n))}`;
   return state === "firing" ? ` since ${timeOfDay(since_ms)}` : "";
 }

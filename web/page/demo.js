@@ -4,7 +4,7 @@ import { every, get, retry, send } from "./api.js";
 import { $, attempt, h, narrow, show } from "./dom.js";
 import { stationStates } from "./health.js";
 import { extentOf, placeOf } from "./map.js";
-import { chosen, signal, plan, status, watch } from "./state.js";
+import { chosen, signal, plan, status, trip, watch } from "./state.js";
 import { capital, counted, stations } from "./format.js";
 
 const demo = signal({ stopped: [], surge_left_s: 0 });
@@ -16,14 +16,15 @@ const running = (id) => !demo.value.stopped.includes(id);
 
 // startDemo returns a maker of each station's own button.
 export function startDemo(map, city) {
-  retry(() => get("v1/demo/town")).then((town) => drawStadium(map, town));
+  retry(() => get("v1/demo/town")).then((town) => showTown(map, town));
   every(1000, async () => demo.set(await get("v1/demo/state")));
   Object.assign($("demo"), { hidden: false, open: !narrow.matches });
   watch([demo, plan, status], () => show($("demo-controls"), surgeControls(), stationControls(map, city)));
   return ({ id }) => h("button.quiet", { onclick: () => (running(id) ? kill(id) : restart(id)) }, running(id) ? "Kill" : "Restart");
 }
 
-function drawStadium(map, { stadium }) {
+function showTown(map, { stadium, trip: places }) {
+  if (trip.value.length === 0) trip.set(places);
   L.circle(placeOf(stadium), { radius: 45, color: "#5d6b7a", weight: 3, fillColor: "white", fillOpacity: 1, interactive: false }).addTo(map);
 }
 

@@ -119,6 +119,9 @@ const reasonsOf = (answer) => [...new Set([...lacksOf(answer), ...(answer.observ
 // marksOf says in a few words what a figure lacks, or whose traffic is in it.
 export const marksOf = (evidence) => [evidence.mixed && "of two roads", evidence.thin && "few readings", ...reasonsOf(evidence).map((reason) => DOUBTS[reason].mark(evidence))].filter(Boolean);
 
+// lacksInWords says it of a figure that rests on several answers.
+export const lacksInWords = (doubt = []) => doubt.map((reason) => DOUBTS[reason]?.title.toLowerCase() ?? "partly of two roads");
+
 // doubtsOf says the same of an answer in sentences.
 export const doubtsOf = (answer) => reasonsOf(answer).map((reason) => `${DOUBTS[reason].why(answer)}.`);
 
@@ -184,6 +187,18 @@ export const SPANS = [1, 5, 10, 30, 60, 300, 900, 1800, 3600]; // the windows an
 export function span(seconds) {
   if (seconds % 3600 === 0 && seconds > 0) return `${seconds / 3600} h`;
   return seconds % 60 === 0 && seconds > 0 ? `${seconds / 60} min` : `${seconds} s`;
+}
+
+// duration rounds a time that is measured, as in "4 min 14 s" or "2 h 5 min".
+export function duration(seconds) {
+  const [whole, minutes] = [Math.round(seconds), Math.round(seconds / 60)];
+  const parts = whole < 600 ? [[Math.floor(whole / 60), "min"], [whole % 60, "s"]] : [[Math.floor(minutes / 60), "h"], [minutes % 60, "min"]];
+  return parts.filter(([count]) => count > 0).map((part) => part.join(" ")).join(" ") || "0 s";
+}
+
+export function length(metres) {
+  if (unit.value === "mph") return `${(metres / 1609.344).toFixed(metres < 1609 ? 2 : 1)} mi`;
+  return metres < 995 ? `${10 * Math.round(metres / 10)} m` : `${(metres / 1000).toFixed(1)} km`;
 }
 
 export function stations(ids) {

@@ -3,6 +3,7 @@
 import { readAddress, startAddress } from "./address.js";
 import { startAlerts } from "./alerts.js";
 import { get, retry } from "./api.js";
+import { startBottlenecks } from "./bottlenecks.js";
 import { startCluster } from "./cluster.js";
 import { startColours } from "./colours.js";
 import { startDemo } from "./demo.js";
@@ -21,6 +22,7 @@ import { startSpeeds } from "./speeds.js";
 import { chosenID, extraGraceMS, followZone, keepUpToDate, loadStatus } from "./state.js";
 import { startStations } from "./stations.js";
 import { startStreets } from "./streets.js";
+import { startTravel } from "./travel.js";
 import { startWorst } from "./worst.js";
 
 const USUAL_GRACE_MS = 500;
@@ -46,6 +48,8 @@ startSpeeds(map, city);
 startStations(map, city);
 startList(map);
 startWorst(map);
+startTravel(map);
+startBottlenecks(map);
 startForm(map, city);
 startDetail(city);
 startEdit(city);

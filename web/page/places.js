@@ -22,7 +22,7 @@ export function startPlaces(map) {
     shapes = view.value === "cluster" ? [] : narrowed(inView).map(shapeOf);
     paintAreas(context, shapes.filter(({ query }) => !isRoad(query)), shapes.some(({ query }) => isRoad(query)));
     paintRoads(context, shapes.filter(({ query }) => isRoad(query)), showsCells() ? 1.5 : width);
-    if (chosen()) highlight(context, shapeOf(chosen()), width);
+    if (chosen() && view.value !== "travel") highlight(context, shapeOf(chosen()), width);
   };
   const sheet = new Sheet({ pane: "places", zIndex: 350, paint }).addTo(map);
   watch([inView, found, search, vehicles, colouring, measure, unit, usual, past, chosenQuery, view, reachable, side], () => sheet.repaint());
@@ -38,7 +38,7 @@ export function startPlaces(map) {
   map.on("mouseout movestart", () => tooltip.remove());
   map.on("click", ({ latlng }) => {
     const query = queryAt(latlng);
-    if (!query) return;
+    if (!query || view.value === "travel") return; // where a click picks a route
     choose(query);
     if (view.value === "history") study.set({ ...study.value, show: "time" });
   });

@@ -39,6 +39,7 @@ export const search = signal("");
 export const chosenID = signal();
 export const ticked = signal(); // the queries whose history is shown, unless that is just the chosen one
 export const study = signal({ show: "time" }); // the History tab's form
+export const trip = signal([]); // the Travel tab's route: its start, any places that it passes, and its end
 export const colouring = signal(); // what the map's colours stand for: see colours.js
 export const pickedColouring = signal(); // the same, if the user has chosen it
 export const measure = signal("0.85"); // the figure on the map and in the list: see figureOf

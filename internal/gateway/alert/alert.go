@@ -22,6 +22,7 @@ import (
 	"cmp"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/answer"
 )
 
@@ -33,13 +34,19 @@ type Rule struct {
 	api.Rule
 	OnNetwork bool `json:"on_network,omitempty"` // its query was on one when it was made
 
-	limitMPS   float64    // in a copy that is made for one query: its posted limit
+	limitMPS   float64    // in a copy that is made for one query: its posted limit, or its usual speed if the rule goes by that
 	window     windowFlow // and the window that is being judged
 	meanByTime float64    // of that window, in m/s
 }
 
 // WatchesMany reports whether the rule has a state for each of many queries or segments.
 func (r *Rule) WatchesMany() bool { return r.Selector != "" || r.OnNetwork }
+
+// WithUsual returns the rule as it applies to a place with some usual speed, which is 0 if it has none.
+func (r Rule) WithUsual(mps float64) *Rule {
+	r.limitMPS = mps
+	return &r
+}
 
 // An Outcome is what one window says about a rule.
 type Outcome uint8
@@ -52,9 +59,6 @@ const (
 	Missing                  // nothing is known, or too little
 	Unsettled                // there are too few readings so far, but late ones may come
 )
-
-// minObserved is the observed fraction below which a window without a breach counts as missing data, even if it has a value.
-const minObserved = 0.5
 
 // Evaluate returns a window's outcome, and the value that it rests on.
 func (r *Rule) Evaluate(a *api.Answer) (Outcome, api.Value) {
@@ -74,7 +78,7 @@ func (r *Rule) Evaluate(a *api.Answer) (Outcome, api.Value) {
 	switch {
 	case r.beyond(v.LowMPS) && r.beyond(v.HighMPS):
 		return Breach, v
-	case a.Observed < minObserved || a.Status == api.Empty && a.InDoubt():
+	case a.Observed < gateway.MinObserved || a.Status == api.Empty && a.InDoubt():
 		return Missing, api.Value{}
 	case r.beyond(v.LowMPS) || r.beyond(v.HighMPS) || a.InDoubt():
 		return Uncertain, v
@@ -111,7 +115,8 @@ type State struct {
 	LimitMPS  float64 `json:"limit_mps,omitempty"`  // the query's, at the newest breach
 	NoVerdict bool    `json:"no_verdict,omitempty"` // the answer is in doubt, or the rule cannot be applied to the query, except perhaps to its standstill
 
-	Run Run `json:"run,omitzero"`
+	Run   Run    `json:"run,omitzero"`
+	Queue *Queue `json:"queue,omitempty"` // of a bottleneck's episode
 
 	FirstKey uint64 `json:"first_key,omitempty"` // the query's, which tells it from another with the same id
 	DueMS    int64  `json:"due_ms,omitempty"`    // the end of its next window
@@ -159,7 +164,7 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 		outcome, s.reason = NoTraffic, noReadings
 	case outcome.lacksReadings():
 		s.reason = noReadings
-	case outcome == Clear && s.Speed.Firing && r.shareOfLimit() != nil && r.limitMPS != s.LimitMPS:
+	case outcome == Clear && s.Speed.Firing && r.shareOfLimit() != nil && r.BelowShareOfUsual == nil && r.limitMPS != s.LimitMPS:
 		s.reason = limitChanged
 	}
 	hold := int64(r.HoldS) * 1000

@@ -56,6 +56,10 @@ type Event struct {
 // Raising returns the event for one of a state's alerts.
 func (s *State) Raising(alert string, subject Subject) Event {
 	e := Event{Subject: subject, Alert: alert, SinceMS: s.Speed.SinceMS, State: *s}
+	if s.Queue != nil { // An outbox may hold many events, and a notification names only the head.
+		e.State.Queue = new(*s.Queue)
+		e.State.Queue.Segments = nil
+	}
 	if alert == NoDataAlert {
 		e.SinceMS = s.Data.SinceMS
 	}
@@ -84,6 +88,7 @@ const (
 	roadMixed
 	// Superseded is for an alert whose cause, if it lasts, has another.
 	Superseded
+	joined
 )
 
 var reasons = map[Reason]string{
@@ -93,5 +98,6 @@ var reasons = map[Reason]string{
 	notAnswered:   "the query was changed, and no longer has the percentile or threshold that the rule is on",
 	limitChanged:  "the query's limit was changed or removed",
 	roadMixed:     "the query was changed, and can no longer be told apart from another road",
+	joined:        "its queue has joined that of an earlier bottleneck, whose alert goes on",
 	Superseded:    "if the cause lasts, it has an alert with another id",
 }

@@ -8,7 +8,9 @@ import (
 	"strconv"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/roads/travel"
 )
 
 // A mean and a reading are rounded by at most so many metres a second.
@@ -35,13 +37,29 @@ func (r *Rule) measure(a *api.Answer) (api.Value, bool) {
 	return api.Value{}, false
 }
 
-func (r *Rule) shareOfLimit() *float64 { return cmp.Or(r.BelowShareOfLimit, r.AboveShareOfLimit) }
+// SpeedOf returns the speed that a rule is on, of an OK answer whose only quantile is the rule's.
+func SpeedOf(r *api.Rule, e *gateway.Event) float64 {
+	switch {
+	case r.ByTime || r.Bottleneck:
+		return travel.MeanByTime(&e.Answer, e.Query.Weight)
+	case r.Mean:
+		return e.Answer.Mean.MPS()
+	}
+	return e.Answer.Values[0].Speed.MPS()
+}
+
+// shareOfLimit is also that of a usual speed, which takes the limit's place.
+func (r *Rule) shareOfLimit() *float64 {
+	return cmp.Or(r.BelowShareOfLimit, r.AboveShareOfLimit, r.BelowShareOfUsual)
+}
 
 // limit returns the value beyond which the rule fires, and whether that is below it.
 func (r *Rule) limit() (limit float64, below bool) {
 	switch {
-	case r.BelowShareOfLimit != nil: // Standing is below any limit, even one that is not known.
-		return max(*r.BelowShareOfLimit*r.limitMPS, reading.Speed(1).MPS()), true
+	case r.Bottleneck: // Only its windows without data are judged like a speed's.
+		return 0, true
+	case r.BelowShareOfLimit != nil || r.BelowShareOfUsual != nil: // Standing is below any limit, even one that is not known.
+		return max(*r.shareOfLimit()*r.limitMPS, reading.Speed(1).MPS()), true
 	case r.AboveShareOfLimit != nil:
 		return cmp.Or(*r.AboveShareOfLimit*r.limitMPS, math.MaxFloat64), false
 	}
@@ -75,8 +93,12 @@ func (r *Rule) annotate(annotations map[string]string, place string, v api.Value
 	}
 	annotations["summary"] = fmt.Sprintf("%s is %s, %s %s", what, format(v.SpeedMPS), side, format(limit))
 	if share := r.shareOfLimit(); share != nil && r.limitMPS > 0 {
-		annotations["summary"] += fmt.Sprintf(", which is %.10g%% of its limit", 100**share)
-		annotations["limit_mps"] = strconv.FormatFloat(r.limitMPS, 'f', -1, 64)
+		words, name := "limit", "limit_mps"
+		if r.BelowShareOfUsual != nil {
+			words, name = "usual speed for the hour", "usual_mps"
+		}
+		annotations["summary"] += fmt.Sprintf(", which is %.10g%% of its %s", 100**share, words)
+		annotations[name] = strconv.FormatFloat(r.limitMPS, 'f', -1, 64)
 	} else if share != nil {
 		annotations["summary"] = what + " is 0, which is below any limit"
 	}

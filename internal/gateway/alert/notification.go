@@ -14,10 +14,11 @@ import (
 
 // The values of the label alertname.
 const (
-	SpeedAlert    = "GridlineSpeed"
-	NoDataAlert   = "GridlineNoData"
-	MissedAlert   = "GridlineMissed"
-	NoLeaderAlert = "GridlineNoLeader"
+	SpeedAlert      = "GridlineSpeed"
+	BottleneckAlert = "GridlineBottleneck" // in the place of SpeedAlert, for a rule on bottlenecks
+	NoDataAlert     = "GridlineNoData"
+	MissedAlert     = "GridlineMissed"
+	NoLeaderAlert   = "GridlineNoLeader"
 )
 
 // The values of a notification's status.
@@ -99,6 +100,9 @@ func (r *Rule) Notification(e *Event) *Notification {
 		apart += fmt.Sprint(" ", e.State.EndMS)
 	}
 	n := r.newNotification(e.Alert, FiringStatus, e.Query, e.SinceMS, apart)
+	if e.State.Queue != nil {
+		n.Labels["alertname"] = BottleneckAlert
+	}
 	if e.Segment != "" {
 		n.Labels["segment"] = e.Segment
 	}
@@ -135,6 +139,10 @@ func (r *Rule) describe(n *Notification, e *Event) {
 			n.Annotations["summary"] = fmt.Sprintf("at least %d %s have no complete answers, or too little of them was observed, so rule %s cannot be evaluated on them. The first was %s", e.Queries, places, r.ID, place)
 		}
 		n.Annotations["queries"] = fmt.Sprint(max(e.Queries, 1))
+		return
+	}
+	if s.Queue != nil {
+		s.Queue.annotate(n.Annotations)
 		return
 	}
 	if s.CutoffMS != 0 {

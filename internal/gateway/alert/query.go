@@ -75,7 +75,10 @@ func (r *Rule) judge(s State, p gateway.Place, a *api.Answer, flow answer.Flow) 
 		return State{CreatedMS: s.CreatedMS, EndMS: a.EndMS, NoVerdict: true, reason: notAnswered}
 	}
 	own := *r
-	own.limitMPS, own.meanByTime = p.LimitMPS(), q.MeanByTime(a, flow)
+	own.meanByTime = q.MeanByTime(a, flow)
+	if r.BelowShareOfUsual == nil {
+		own.limitMPS = p.LimitMPS()
+	}
 	own.window = windowFlow{flow, q.Evidence(a, flow), q.Window, min(int(q.Step(view.MaxStep)), q.Window)}
 	s = own.Step(s, a, q.Mixed)
 	s.NoVerdict = a.InDoubt() || own.limitMPS == 0 && r.shareOfLimit() != nil

@@ -62,6 +62,8 @@ func checkSettings(r *api.Rule, onNetwork bool) error {
 		return invalid("body.query", "give either a query or a selector")
 	} else if len(r.Segments) > 0 && !onNetwork {
 		return invalid("body.segments", "they go with a query that is on a network")
+	} else if r.Bottleneck && !onNetwork {
+		return invalid("body.bottleneck", "give a query that is on a network")
 	} else if _, err := selectorOf("body.selector", r.Selector, nil); err != nil {
 		return err
 	}
@@ -91,6 +93,11 @@ func (h *alertHandlers) checkMatches(ctx context.Context, id string, r *api.Rule
 		first := *r
 		first.Query = matches[0].ID
 		return checkAnswered(&first, matches[0])
+	}
+	if !mayBeIdle && r.BelowShareOfUsual != nil && places > maxUsualPlaces {
+		return invalid("body.selector", "that matches %d queries and segments, and a rule on usual speeds may match %d; choose some by their labels", places, maxUsualPlaces)
+	} else if !mayBeIdle && r.Bottleneck && len(matches) > 0 && matches[0].MinSpeed > 0 {
+		return invalid("body.query", "query %q leaves out slow readings, so it shows no queues", r.Query)
 	}
 	others := slices.DeleteFunc(h.list(), func(a api.Alert) bool { return a.Matches == nil || a.ID == id })
 	principal, all, own := access.PrincipalOf(ctx), places, places
@@ -136,7 +143,7 @@ func (h *alertHandlers) checkQueries(ctx context.Context, id string, r *api.Rule
 // checkRule also sets the rule's OnNetwork.
 func (h *alertHandlers) checkRule(ctx context.Context, rule *alert.Rule, mayBeIdle bool) error {
 	id, r := rule.ID, &rule.Rule
-	narrows := r.Query != "" && (r.Selector != "" || len(r.Segments) > 0)
+	narrows := r.Query != "" && (r.Selector != "" || len(r.Segments) > 0 || r.Bottleneck)
 	if err := checkSettings(r, narrows); err != nil {
 		return err
 	}

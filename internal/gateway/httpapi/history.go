@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -45,6 +46,8 @@ type historyHandlers struct {
 	users   chan struct{}   // a semaphore of the full turns
 	brief   chan struct{}   // and one of the brief turn
 	times   timeLocks
+
+	readsUsual sync.Mutex
 }
 
 func newHistoryHandlers(ctx context.Context, b *backend, handle *compactor.Handle) *historyHandlers {
@@ -200,8 +203,7 @@ func (h *historyHandlers) answer(ctx context.Context, r *historyRequest) (*huma.
 
 // prepare returns the queries of a request as its caller may see them, and a function that checks its period, or a part of that.
 func (h *historyHandlers) prepare(ctx context.Context, r *historyRequest) (_ []gateway.Query, periodOf func(*api.HistoryRequest) (*history.Period, error), _ error) {
-	_, c, err := h.Open()
-	if err != nil {
+	if _, _, err := h.Open(); err != nil {
 		return nil, nil, err
 	}
 	queries, untilMS, err := h.find(ctx, r)
@@ -215,14 +217,23 @@ func (h *historyHandlers) prepare(ctx context.Context, r *historyRequest) (_ []g
 	for i := range queries {
 		queries[i].RaiseToFloor(least)
 	}
-	return queries, func(times *api.HistoryRequest) (period *history.Period, err error) {
-		access.PrincipalOf(ctx).RunExpensive(func() { period, err = history.NewPeriod(times, c.HistoryBinS) }) // centuries take seconds
-		if bad, ok := errors.AsType[*history.FieldError](err); ok {
-			return nil, invalid(r.fields.prefix+bad.Field, "%s", bad.Problem)
-		}
-		period.CutOff(c.Schedule, untilMS)
-		return period, nil
+	return queries, func(times *api.HistoryRequest) (*history.Period, error) {
+		return h.periodOf(ctx, times, r.fields, untilMS)
 	}, askOf(queries, r)
+}
+
+// periodOf checks the times of a request for history that has been recorded until some time.
+func (h *historyHandlers) periodOf(ctx context.Context, times *api.HistoryRequest, fields fieldNames, untilMS int64) (period *history.Period, _ error) {
+	_, c, err := h.Open()
+	if err != nil {
+		return nil, err
+	}
+	access.PrincipalOf(ctx).RunExpensive(func() { period, err = history.NewPeriod(times, c.HistoryBinS) }) // centuries take seconds
+	if bad, ok := errors.AsType[*history.FieldError](err); ok {
+		return nil, invalid(fields.prefix+bad.Field, "%s", bad.Problem)
+	}
+	period.CutOff(c.Schedule, untilMS)
+	return period, nil
 }
 
 // answers returns all steps of each place in turn. For a ranking it returns only those that it has not yet ranked.

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -86,8 +87,13 @@ func compileDirection(q *view.Query, lines area.Lines, direction string, cover *
 
 // checkCondition checks that a rule is on one percentile, mean or share, and has one limit of the same kind.
 func checkCondition(r *api.Rule) error {
-	speeds := len(slices.DeleteFunc([]*float64{r.BelowMPS, r.AboveMPS, r.BelowShareOfLimit, r.AboveShareOfLimit}, func(p *float64) bool { return p == nil }))
+	speeds := len(slices.DeleteFunc([]*float64{r.BelowMPS, r.AboveMPS, r.BelowShareOfLimit, r.AboveShareOfLimit, r.BelowShareOfUsual}, func(p *float64) bool { return p == nil }))
 	switch share := r.ThresholdMPS != nil; {
+	case r.Bottleneck && (r.Mean || r.ByTime || share || r.Quantile != 0 || r.ReportS != 0 || cmp.Or(r.BelowMPS, r.AboveMPS, r.BelowShareOfLimit, r.AboveShareOfLimit, r.BelowShare, r.AboveShare) != nil):
+		return invalid("body.bottleneck", "a rule on bottlenecks has no speed or share of its own; it may have min_length_m and below_share_of_usual")
+	case r.Bottleneck:
+	case r.MinLengthM != 0:
+		return invalid("body.min_length_m", "only a bottleneck has a length; give bottleneck too")
 	case r.Mean && share || r.Quantile != 0 && (r.Mean || share):
 		return invalid("body.quantile", "give one of quantile, mean and threshold_mps")
 	case r.ByTime && !r.Mean:
@@ -95,7 +101,7 @@ func checkCondition(r *api.Rule) error {
 	case !share && (r.BelowShare != nil || r.AboveShare != nil):
 		return invalid("body.threshold_mps", "a rule on a share needs the speed that it is the share above")
 	case !share && speeds != 1:
-		return invalid("body.below_mps", "give either below_mps or above_mps, or else one of below_share_of_limit and above_share_of_limit")
+		return invalid("body.below_mps", "give either below_mps or above_mps, or else one of below_share_of_limit, above_share_of_limit and below_share_of_usual")
 	case share && ((r.BelowShare == nil) == (r.AboveShare == nil) || speeds > 0):
 		return invalid("body.below_share", "give a rule on a share either below_share or above_share")
 	}

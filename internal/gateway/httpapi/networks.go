@@ -230,6 +230,10 @@ func (h *networkHandlers) list(ctx context.Context, _ *struct{}) (*reply[api.Net
 	stale := h.backend.catchUp(ctx)
 	networks, err := h.backend.networks()
 	list := api.Networks{Networks: []api.Network{}}
+	queries, _ := inspect(h.backend, func(node.Now) []*gateway.Network { return h.backend.Networks() })
+	for _, n := range queries {
+		list.Queries = append(list.Queries, n.Query.ID)
+	}
 	for _, name := range slices.Sorted(maps.Keys(networks)) {
 		if n := networks[name]; !n.Deleted {
 			list.Networks = append(list.Networks, shownNetwork(n, stale != nil))

@@ -25,9 +25,9 @@ type rulerHost struct {
 	ruler *ruler.Ruler
 }
 
-func newRulerHost(ctx context.Context, b *backend, o Options) *rulerHost {
+func newRulerHost(ctx context.Context, b *backend, o Options, usual ruler.UsualReader) *rulerHost {
 	h := &rulerHost{ctx: ctx, backend: b, webhooks: o.Webhooks, started: time.Now(), wake: make(chan struct{}, 1)}
-	h.ruler = ruler.New(ruler.Config{Gateway: o.Name, Log: o.Log, Store: o.History, LongOutbox: o.longOutbox}, h)
+	h.ruler = ruler.New(ruler.Config{Gateway: o.Name, Log: o.Log, Store: o.History, Usual: usual, LongOutbox: o.longOutbox}, h)
 	return h
 }
 

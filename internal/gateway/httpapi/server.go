@@ -82,12 +82,12 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		ctx:     ctx,
 		Control: b.control,
 		routes:  newRoutes(&b.Memory),
-		alerts:  &alertHandlers{backend: b, host: newRulerHost(ctx, b, o)},
 		tokens:  &tokenHandlers{backend: b},
 	}
 	handle := &compactor.Handle{Name: o.Name, Store: o.History, Log: o.Log, Gateway: b.Gateway, Env: storeEnv{b, &s.routes.memory}}
 	s.compactor = compactor.New(ctx, handle, cmp.Or(o.pace, compactor.UsualPace))
 	history := newHistoryHandlers(ctx, b, handle)
+	s.alerts = &alertHandlers{backend: b, host: newRulerHost(ctx, b, o, history.usualSpeeds)}
 	questions := newQuestionHandlers(b, history, &s.routes.memory)
 	handle.Mergers = &questions.mergers
 	for _, handlers := range []interface{ register(*routes) }{

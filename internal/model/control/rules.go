@@ -14,7 +14,7 @@ func Answers(q *view.Spec, r *api.Rule) bool {
 		speed, _ := reading.SpeedOf(*r.ThresholdMPS)
 		return slices.Contains(q.Thresholds, speed) || q.Network != "" && len(q.Thresholds) == 0 // some segments may have it as their limit
 	}
-	return r.Mean || slices.Contains(q.Quantiles, r.Quantile)
+	return r.Mean || r.Bottleneck || slices.Contains(q.Quantiles, r.Quantile)
 }
 
 // CheckKept refuses a query that lacks what a rule is on, if the query whose place it takes had that.

@@ -270,3 +270,8 @@ func PrincipalOf(ctx context.Context) *Principal {
 	p, _ := ctx.Value(principalKey{}).(*Principal)
 	return p
 }
+
+// OnOwnBehalf returns a context for work that a node does for no request, and so under no token's limits.
+func OnOwnBehalf(ctx context.Context) context.Context {
+	return context.WithValue(ctx, principalKey{}, newRoot())
+}

@@ -182,14 +182,26 @@ func (r Roads) onward(s roads.Segment, slow []Slow) (straight roads.Segment, to 
 }
 
 // Describe returns some queues, which are of one window or step, as one bottleneck without its times. The first has its head.
-func (r Roads) Describe(queues ...*Queue) (b api.Bottleneck) {
+func (r Roads) Describe(queues ...*Queue) api.Bottleneck {
+	b := r.Measure(queues...)
+	for _, q := range queues {
+		for _, s := range q.Segments {
+			b.Segments, b.Lines, b.Doubt = append(b.Segments, r.ID(s.Segment)), append(b.Lines, r.Points(s.Segment)), append(b.Doubt, s.Doubt...)
+		}
+	}
+	slices.Sort(b.Doubt)
+	b.Doubt = slices.Compact(b.Doubt)
+	return b
+}
+
+// Measure is Describe without the lists.
+func (r Roads) Measure(queues ...*Queue) (b api.Bottleneck) {
 	head := queues[0].Segments[0].Segment
 	b.Head, b.Name = r.ID(head), string(r.AppendName(nil, head))
 	var delayS, metres, seconds float64
 	for _, q := range queues {
 		b.LengthM, b.Delay, b.Blocked, delayS = b.LengthM+q.LengthM, b.Delay+q.Delay, b.Blocked || q.Blocked, delayS+q.DelayS
 		for _, s := range q.Segments {
-			b.Segments, b.Lines, b.Doubt = append(b.Segments, r.ID(s.Segment)), append(b.Lines, r.Points(s.Segment)), append(b.Doubt, s.Doubt...)
 			metres, seconds = metres+r.LengthM(s.Segment), seconds+r.LengthM(s.Segment)/s.MeanMPS
 		}
 	}
@@ -197,7 +209,5 @@ func (r Roads) Describe(queues ...*Queue) (b api.Bottleneck) {
 	if !b.Blocked && seconds > 0 {
 		b.DelayS, b.SpeedMPS = new(inTenths(delayS)), inHundredths(metres/seconds)
 	}
-	slices.Sort(b.Doubt)
-	b.Doubt = slices.Compact(b.Doubt)
 	return b
 }

@@ -23,6 +23,7 @@ from .readings import VehicleClass
 from .sender import Sender
 from .subscription import Subscription
 from .times import Time, equal_steps, millis, millis_of_moment, millis_of_past, timestamp
+from .travel import Place, Trip, bottlenecks_frame, parameters_of, reliability_frame, times_frame
 
 
 class Measures(TypedDict, total=False):
@@ -290,6 +291,51 @@ class Client:
         table.attrs.update(total=reply["total"], left_out=reply["left_out"])
         return table
 
+    def _on_route(self, what: str, origin: Place, destination: Place, trip: Trip, **more: object) -> Any:
+        path = f"{_path(trip.get('query', 'streets'))}/{what}"
+        return self.request("GET", _url(path, **parameters_of(origin, destination, trip), **more), timeout_s=300 if more else None)
+
+    def route(self, origin: Place = "", destination: Place = "", **trip: Unpack[Trip]) -> dict[str, Any]:
+        """Returns the route that is quickest at the limits: its `segments`, `streets`, `line`, `length_m` and `free_flow_s`."""
+        return dict(self._on_route("route", origin, destination, trip))
+
+    def travel_time(self, origin: Place = "", destination: Place = "", **trip: Unpack[Trip]) -> pd.Series:
+        """Estimates how long a route takes now, as a row of `travel_times`."""
+        return times_frame([self._on_route("travel-time", origin, destination, trip)], self._zone(None)).iloc[0]
+
+    def travel_times(
+        self, origin: Place = "", destination: Place = "", *, start: Time, end: Time | None = None, step: timedelta | str = "15min", tz: str | None = None,
+        **trip: Unpack[Trip],
+    ) -> pd.DataFrame:
+        """Estimates a route's travel time in each step of a period. Where there is no estimate, `estimate_s` is NaN and `reason` says why."""
+        tz = self._zone(tz)
+        return times_frame((t for span in self._spans(start, end, step, tz) for t in self._on_route("travel-time", origin, destination, trip, **span)), tz)
+
+    def reliability(
+        self, origin: Place = "", destination: Place = "", *, start: Time, end: Time | None = None, days: str = "", hours: str = "", tz: str | None = None,
+        **trip: Unpack[Trip],
+    ) -> pd.DataFrame:
+        """Estimates how a route's travel time has varied over the quarter hours of a period: in all, and in each of the four parts of the week of LOTTR."""
+        return reliability_frame(self._on_route("reliability", origin, destination, trip, **self._period(start, end, days, hours, self._zone(tz))))
+
+    def bottlenecks(
+        self, count: int = 20, *, query: str = "streets", search: str = "", selector: str = "", bbox: Sequence[float] = (),
+        start: Time | None = None, end: Time | None = None, days: str = "", hours: str = "", unit: Unit = "kmh", tz: str | None = None,
+    ) -> pd.DataFrame:
+        """Ranks the bottlenecks of a road network now or, from `start`, in a period.
+
+        The table's `attrs` have `total`, how many there are, and `covered`, the share of the data that is there.
+        """
+        tz = self._zone(tz)
+        if start is None and (end is not None or days or hours):
+            raise ValueError("end, days and hours are of a period; give start too")
+        period = {} if start is None else self._period(start, end, days, hours, tz)
+        path = _url(f"{_path(query)}/bottlenecks", limit=count, search=search, selector=selector, bbox=",".join(map(str, bbox)), **period)
+        return bottlenecks_frame(self.request("GET", path, timeout_s=300), unit, tz)
+
+    def _period(self, start: Time, end: Time | None, days: str, hours: str, tz: str) -> dict[str, object]:
+        return {"from_ms": millis(start, tz), "to_ms": int(time.time() * 1000) if end is None else millis(end, tz), "days": days, "hours": hours, "tz": tz}
+
     def audit(self, start: Time | None = None, *, by: str = "", action: str = "", subject: str = "") -> pd.DataFrame:
         """Lists who changed what, the oldest first. It needs the right to administer."""
         wanted = {"from_ms": 0 if start is None else self._moment(start, "start"), "by": by, "action": action, "subject": subject, "limit": 10_000}
@@ -475,7 +521,7 @@ def _given(fields: Mapping[str, Any]) -> dict[str, Any]:
 
 def _url(path: str, **parameters: object) -> str:
     """Leaves out the parameters that are empty, since the API refuses those."""
-    return path + "?" + urlencode({name: value for name, value in parameters.items() if value != ""})
+    return path + "?" + urlencode({name: value for name, value in parameters.items() if value != ""}, doseq=True)
 
 
 def _path(id: str, kind: str = "queries") -> str:

@@ -22,9 +22,10 @@ type reader struct {
 	events    [eventsPerRead]gateway.Event
 	converter gateway.Converter
 
-	rows gateway.RowReader
-	row  gateway.Event
-	key  []byte
+	rows    gateway.RowReader
+	row     gateway.Event
+	key     []byte
+	traffic gateway.TrafficReader
 }
 
 func (r *Ruler) markReadable(w *rule) {
@@ -38,10 +39,17 @@ func (r *Ruler) read(now node.Now) bool {
 	for judged := 0; judged < eventsPerAdvance && len(r.readable) > 0; {
 		w := r.readable[0]
 		r.readable, w.readable = r.readable[1:], false
+		if r.awaitsUsual(now, w) { // The next tick looks again.
+			continue
+		}
 		events, through := r.readFrom(w)
 		gateway.Prefetch(events)
 		for i := range events {
-			if e := &events[i]; e.Table != nil {
+			e := &events[i]
+			if e.Gap == "" && !w.canJudge(e) {
+				e.Gap, e.GapFrom = gateway.Unanswered, e.Answer.End
+			}
+			if e.Table != nil {
 				judged += w.judgeTable(now, e)
 				e.Table = nil // so that it can be freed
 			} else {

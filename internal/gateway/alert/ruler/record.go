@@ -131,13 +131,16 @@ func (r *Ruler) load(now node.Now, records map[string][]byte) {
 // resume readies a rule that has been loaded. Until its next windows, it shows the quiet states that this gateway had before.
 func (w *rule) resume(judged mark, earlier *rule) {
 	var from []mark
+	if earlier != nil {
+		w.usual = earlier.usual
+	}
 	for _, s := range w.shards {
 		s.from = latest(s.from, judged)
 		from = append(from, s.from)
 		for _, x := range s.sorted(func(x *match) bool { return x.Data.Firing }) {
 			w.join(x)
 		}
-		if earlier == nil || w.retiredMS != 0 {
+		if earlier == nil || w.retiredMS != 0 || w.Bottleneck {
 			continue
 		}
 		for query, old := range earlier.shards[s.index].matches {

@@ -35,6 +35,7 @@ type rule struct {
 	shards   []*shard
 	counts   map[string]int             // of the matches, by the name of their state
 	networks map[string]*watchedNetwork // by query
+	usual    map[int64]*usualHour       // by its start
 	outages  outages
 	sending
 
@@ -94,16 +95,16 @@ const keyLength = 16
 func keyOf(text []byte) string { return fmt.Sprintf("%x", sha256.Sum256(text))[:keyLength] }
 
 func (r *Ruler) newRule(text []byte) (w *rule, err error) {
-	w = &rule{ruler: r, text: text, key: keyOf(text), counts: map[string]int{}, networks: map[string]*watchedNetwork{}, swept: -1}
+	w = &rule{ruler: r, text: text, key: keyOf(text), counts: map[string]int{}, networks: map[string]*watchedNetwork{}, usual: map[int64]*usualHour{}, swept: -1}
 	if err = json.Unmarshal(text, &w.Rule); err != nil {
 		return nil, err
 	}
 	w.memory, w.through = MemoryOf(&w.Rule.Rule), mark{After: reading.SecondOf(w.CreatedMS)}
 	w.shards = make([]*shard, 1)
-	if w.WatchesMany() {
+	if w.WatchesMany() && !w.Bottleneck {
 		w.shards = make([]*shard, selectorShards)
-		w.selector, err = labels.ParseSavedSelector(w.Selector)
 	}
+	w.selector, err = labels.ParseSavedSelector(w.Selector)
 	for i := range w.shards {
 		w.shards[i] = &shard{rule: w, index: i, matches: map[string]*match{}, from: w.through}
 	}
@@ -176,7 +177,7 @@ func (w *rule) judge(now node.Now, e *gateway.Event, a *api.Answer) {
 	if judgedMS = max(judgedMS, x.EndMS, w.ruler.unmarkedUntilMS); e.Gap == gateway.Expired && endMS > judgedMS {
 		s.miss(now, alert.Missed{FromMS: max(a.FirstEndMS+q.Delay.Millis(), judgedMS), UntilMS: endMS, Windows: true})
 	}
-	w.move(now, s, x, w.Judge(x.State, e.Place(), a, e.Answer.Flow), alert.SubjectOf(e.Place()))
+	w.move(now, s, x, w.against(e).Judge(x.State, e.Place(), a, e.Answer.Flow), alert.SubjectOf(e.Place()))
 }
 
 // move takes a match to its next state, and queues what that raises and resolves.
@@ -198,7 +199,7 @@ func (w *rule) move(now node.Now, s *shard, x *match, to alert.State, subject al
 	if to.Speed.Firing && !same {
 		x.raisedSeq = s.enqueue(now, to.Raising(alert.SpeedAlert, x.Subject)).Seq
 	}
-	if !same || from.Data != to.Data || to.Holds() {
+	if !same || from.Data != to.Data || from.Queue != to.Queue || to.Holds() {
 		s.saveSoon(now)
 	}
 	w.trackOutage(now, x)

@@ -11,6 +11,7 @@
 package ruler
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"slices"
@@ -21,6 +22,7 @@ import (
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/model/wallclock"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/upgrade/format8"
 )
@@ -55,6 +57,7 @@ type Config struct {
 	Gateway string // its name
 	Log     *slog.Logger
 	Store   store.Store // of history
+	Usual   UsualReader
 	// LongOutbox is how many entries of one outbox are spilled to the store in any case. With 0 it is longOutbox.
 	LongOutbox int
 }
@@ -66,6 +69,7 @@ type Ruler struct {
 	news news // guarded by the gateway's lock
 
 	seen     gatewayState
+	zone     *time.Location // of the city
 	loaded   bool
 	loadedAt time.Duration
 	term     int64 // 0 unless this gateway is the owner
@@ -110,7 +114,7 @@ func New(config Config, env Env) *Ruler {
 	if config.LongOutbox == 0 {
 		config.LongOutbox = longOutbox
 	}
-	return &Ruler{Config: config, env: env, news: news{changed: map[string]bool{}}}
+	return &Ruler{Config: config, env: env, zone: time.UTC, news: news{changed: map[string]bool{}}}
 }
 
 func isRulersRecord(key string) bool {
@@ -138,6 +142,10 @@ func (r *Ruler) CatchUp(now node.Now) {
 			return
 		}
 		r.seen = gatewayState{v.Cluster.ID, g.Millis(at), g.QueriesRevision(), g.Memory, g.Isolated(), time.Duration(v.City.RetentionS) * time.Second, v.Cluster.IsUpgraded()}
+		if name := cmp.Or(v.Cluster.TimeZone, "UTC"); name != r.zone.String() {
+			zone, _ := wallclock.Zone(name) // It was checked when it was set.
+			r.zone = cmp.Or(zone, time.UTC)
+		}
 		term := v.TermOf(view.AlertDuty, r.Config.Gateway)
 		if term == r.ended || r.seen.millis == 0 { // It cannot date anything until it knows the time.
 			term = 0

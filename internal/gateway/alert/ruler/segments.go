@@ -45,9 +45,13 @@ func (w *rule) judgeTable(now node.Now, whole *gateway.Event) int {
 	n.tables++
 	room, othersLack := maxLacking-n.lacking, false
 	n.lacking = 0
-	for _, segment := range n.segments {
-		r.rows.Read(whole, segment, &r.row)
-		othersLack = w.judgeRow(now, n, &r.row, &room) || othersLack
+	if w.Bottleneck {
+		othersLack = w.judgeBottlenecks(now, n, whole)
+	} else {
+		for _, segment := range n.segments {
+			r.rows.Read(whole, segment, &r.row)
+			othersLack = w.judgeRow(now, n, &r.row, &room) || othersLack
+		}
 	}
 	w.forgetSegments(now, n, whole)
 
@@ -84,7 +88,7 @@ func (w *rule) judgeRow(now node.Now, n *watchedNetwork, e *gateway.Event, room 
 	}
 	to := from
 	if (e.Answer.End + q.Delay).Millis() > s.from.of(q) {
-		to = w.Judge(from, place, r.converter.Answer(e), e.Answer.Flow)
+		to = w.against(e).Judge(from, place, r.converter.Answer(e), e.Answer.Flow)
 	}
 	if to.Data.SinceMS != 0 && from.Data.SinceMS == 0 {
 		*room--

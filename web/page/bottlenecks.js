@@ -1,0 +1,55 @@
+// The bottlenecks of the Travel tab, now or in a period, as a list and on the map.
+
+import { change, pathOf } from "./api.js";
+import { $, attempt, h, narrow, show } from "./dom.js";
+import { counted, duration, lacksInWords, length } from "./format.js";
+import { placeOf } from "./map.js";
+import { alerts, loadAlerts, reachable, signal, unit, view, watch, zone } from "./state.js";
+import { dateOf, dayName, minuteOf } from "./time.js";
+import { follow, lastDays, networkQuery, pathOnNetwork } from "./travel.js";
+
+const QUEUE = "#7a1710";
+
+export function startBottlenecks(map) {
+  const days = signal(0);
+  $("bottleneck-days").onchange = ({ target }) => days.set(Number(target.value));
+  const told = follow([days], () => ({
+    key: JSON.stringify([networkQuery.value, days.value]), path: pathOnNetwork("bottlenecks", days.value ? lastDays(days.value) : {}), everyMS: days.value ? 300_000 : 5000,
+  }));
+  const drawn = L.layerGroup().addTo(map);
+  watch([told, reachable, unit, zone, view], () => {
+    const list = (reachable.value && told.value?.bottlenecks) || [];
+    show($("bottleneck-note"), reachable.value ? summary(told.value) : "Unknown until Gridline answers again.");
+    show($("bottleneck-list"), list.map((bottleneck, i) => row(map, bottleneck, i + 1)));
+    drawn.clearLayers();
+    list.forEach(({ lines }, i) => {
+      L.polyline(lines.map((line) => line.map(placeOf)), { color: QUEUE, weight: 6, interactive: false, className: "queue" }).addTo(drawn);
+      L.marker(placeOf(lines[0].at(-1)), { icon: L.divIcon({ className: "station bad", html: String(i + 1), iconSize: [20, 20] }), interactive: false, keyboard: false }).addTo(drawn);
+    });
+  });
+  watch([alerts, networkQuery], () => ($("alert-bottlenecks").hidden = !networkQuery.value || alerts.value.some(({ bottleneck }) => bottleneck)));
+  $("alert-bottlenecks").onclick = () => attempt(async () => {
+    await change("PUT", pathOf("alerts", "bottlenecks"), { query: networkQuery.value, bottleneck: true });
+    await loadAlerts();
+  });
+}
+
+function summary(told) {
+  if (!told || told.error) return told?.error ?? (networkQuery.value === null ? "" : "Loading…");
+  const { total, bottlenecks, covered } = told;
+  if (covered === 0) return "There is no data.";
+  const found = total === 0 ? "None was found." : `${counted(total, "bottleneck")}${total > bottlenecks.length ? `, of which these are the worst` : ""}, by the time that is lost.`;
+  return covered < 1 ? `${found} Only ${Math.floor(100 * covered)}% of the data is there, so there may be more.` : found;
+}
+
+function row(map, { name, lines, length_m, delay_s, blocked, start_ms, duration_s, at_least, events, doubt }, rank) {
+  const onclick = () => {
+    map.fitBounds(L.latLngBounds(lines.flat().map(placeOf)).pad(0.5), { maxZoom: 17 });
+    if (narrow.matches) $("stage").scrollIntoView({ behavior: "smooth" });
+  };
+  const facts = events
+    ? [`${counted(events, "time")}, ${duration(duration_s)} in all`, `at worst ${length(length_m)}, from ${dayName(dateOf(start_ms))} ${minuteOf(start_ms)}`]
+    : [length(length_m), duration_s === 0 && !at_least ? "just begun" : `for ${duration(duration_s)}${at_least ? " or more" : ""}`];
+  return h("li", h("button.item", { onclick }, h("b", `${rank}. ${name}`), h("span.state.bad", blocked ? "Blocked" : `+${duration(delay_s)}`),
+    h("small.wide", [...facts, ...lacksInWords(doubt)].join(" · "))));
+}
