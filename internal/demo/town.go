@@ -55,7 +55,7 @@ var (
 )
 
 // Trip is the ends of a route that passes the roadworks.
-var Trip = []string{"Unioninkatu & Liisankatu", "Mannerheimintie & Kaivokatu"}
+var Trip = []string{"Unioninkatu & Aleksanterinkatu", "Lönnrotinkatu & Annankatu"}
 
 // withRoadworks returns the stretches as they have been driven for some days: one street crawls, so that there is a bottleneck to find.
 func (t Town) withRoadworks() []streets.Stretch {

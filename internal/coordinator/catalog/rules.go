@@ -25,7 +25,7 @@ func ruleIn(key string, value []byte) *api.Rule {
 	if !strings.HasPrefix(key, control.RulePrefix) || json.Unmarshal(value, &r) != nil || r.Query == "" {
 		return nil
 	}
-	return &api.Rule{Query: r.Query, Quantile: r.Quantile, Mean: r.Mean, ThresholdMPS: r.ThresholdMPS}
+	return &api.Rule{Query: r.Query, Quantile: r.Quantile, Mean: r.Mean, Bottleneck: r.Bottleneck, ThresholdMPS: r.ThresholdMPS}
 }
 
 func (x ruleIndex) applyView(u *view.Update) {
