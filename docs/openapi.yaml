@@ -51,6 +51,19 @@ components:
           type:
             - number
             - "null"
+        below_share_of_usual:
+          description: "In place of below_mps: this share of the same figure in the same hour of the last 14 days, on working days or on weekends. With bottleneck: a segment is slow only below this share of its usual mean too."
+          exclusiveMinimum: 0
+          format: double
+          maximum: 1
+          type:
+            - number
+            - "null"
+        bottleneck:
+          description: "With a query on a network: fire once for each bottleneck, in place of a speed of each segment."
+          type:
+            - boolean
+            - "null"
         by_time:
           description: "With mean: count each reading once, whatever the query's weight, as the ranking does. By distance, a few fast vehicles outweigh a queue."
           type:
@@ -97,6 +110,14 @@ components:
           description: Evaluate the mean in place of a percentile.
           type:
             - boolean
+            - "null"
+        min_length_m:
+          description: "With bottleneck: only once its queue is so long."
+          format: double
+          maximum: 1000000
+          minimum: 0
+          type:
+            - number
             - "null"
         owner:
           description: The name of the token that made it, unless that is the root token. Only it and administrators are shown the webhook.
@@ -660,6 +681,130 @@ components:
           type: string
       required:
         - id
+      type: object
+    Bottleneck:
+      additionalProperties: false
+      properties:
+        at_least:
+          description: It may have begun earlier. The gateway looks back six hours, as far as it has answers and history.
+          type:
+            - boolean
+            - "null"
+        blocked:
+          description: Some segment takes over five minutes.
+          type:
+            - boolean
+            - "null"
+        delay:
+          description: Readings a second, times the share of their time that they lose, without each segment's slowest vehicle. The newest bottlenecks are ranked by it.
+          format: double
+          type: number
+        delay_s:
+          description: What it costs a vehicle against the limits. Absent if it is blocked.
+          format: double
+          type:
+            - number
+            - "null"
+        doubt:
+          description: The reasons for doubt of its segments' answers.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        duration_s:
+          description: "Since then. In a period: of all its events."
+          format: int64
+          type: integer
+        events:
+          description: "In a period: how many there were."
+          format: int64
+          type:
+            - integer
+            - "null"
+        head:
+          description: The id of the segment at the front of the queue.
+          type: string
+        length_m:
+          description: Of the queue's longest branch, in whole segments.
+          format: double
+          type: number
+        lines:
+          description: Their lines, as the coordinates of a MultiLineString.
+          items:
+            items:
+              items:
+                format: double
+                type: number
+              maxItems: 2
+              minItems: 2
+              type:
+                - array
+                - "null"
+            type:
+              - array
+              - "null"
+          type: array
+        lost_hours:
+          description: "In a period, which is ranked by it: delay times hours. If every vehicle reports each second, it is the vehicle-hours lost."
+          format: double
+          type:
+            - number
+            - "null"
+        name:
+          description: That segment's.
+          type: string
+        segments:
+          description: Those of the queue, from its front.
+          items:
+            type: string
+          type: array
+        speed_mps:
+          description: Over its segments. It is 0 if it is blocked.
+          format: double
+          type: number
+        start_ms:
+          description: "When its segments began to be slow. In a period: when the event with the worst queue began."
+          format: int64
+          type: integer
+      required:
+        - head
+        - name
+        - segments
+        - lines
+        - length_m
+        - speed_mps
+        - delay
+        - start_ms
+        - duration_s
+      type: object
+    Bottlenecks:
+      additionalProperties: false
+      properties:
+        bottlenecks:
+          items:
+            $ref: "#/components/schemas/Bottleneck"
+          type: array
+        covered:
+          description: The share of the chosen segments that do not lack data, or of their bins that history has. The others may hide bottlenecks.
+          format: double
+          type: number
+        end_ms:
+          format: int64
+          type: integer
+        start_ms:
+          format: int64
+          type: integer
+        total:
+          description: How many there are, which may be more than the limit.
+          format: int64
+          type: integer
+      required:
+        - bottlenecks
+        - total
+        - start_ms
+        - end_ms
+        - covered
       type: object
     CellPlan:
       additionalProperties: false
@@ -3099,6 +3244,13 @@ components:
           items:
             $ref: "#/components/schemas/Network"
           type: array
+        queries:
+          description: The ids of the queries that are on them.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
       required:
         - networks
       type: object
@@ -4313,6 +4465,174 @@ components:
         - refresh_s
         - epsilon
       type: object
+    Reliability:
+      additionalProperties: false
+      properties:
+        assumed_limit:
+          description: As for a route.
+          type:
+            - boolean
+            - "null"
+        delay_s:
+          description: The mean less free_flow_s, or 0.
+          format: double
+          type:
+            - number
+            - "null"
+        end_ms:
+          format: int64
+          type: integer
+        free_flow_s:
+          description: At the limits.
+          format: double
+          type: number
+        length_m:
+          format: double
+          type: number
+        lottr:
+          description: "The level of travel time reliability: the greatest of the periods'. Under 1.5 is reliable. Absent unless each period that was selected has one."
+          format: double
+          type:
+            - number
+            - "null"
+        mean_s:
+          description: Of those that have an estimate.
+          format: double
+          type:
+            - number
+            - "null"
+        p50_s:
+          format: double
+          type:
+            - number
+            - "null"
+        p80_s:
+          format: double
+          type:
+            - number
+            - "null"
+        p95_s:
+          format: double
+          type:
+            - number
+            - "null"
+        periods:
+          description: Those of 23 CFR 490.511 that have a selected quarter hour, by the local clock.
+          items:
+            $ref: "#/components/schemas/ReliabilityPeriod"
+          type: array
+        planning_time_index:
+          description: p95_s over free_flow_s.
+          format: double
+          type:
+            - number
+            - "null"
+        quarter_hours:
+          description: How many have an estimate.
+          format: int64
+          type: integer
+        start_ms:
+          format: int64
+          type: integer
+        travel_time_index:
+          description: The mean over free_flow_s.
+          format: double
+          type:
+            - number
+            - "null"
+        without:
+          additionalProperties:
+            format: int64
+            type: integer
+          description: How many have none, by the reason, or by doubt if readings may be missing. Blocked ones count as the slowest in percentiles, and the others are left out.
+          type:
+            - object
+            - "null"
+      required:
+        - start_ms
+        - end_ms
+        - length_m
+        - free_flow_s
+        - periods
+        - quarter_hours
+      type: object
+    ReliabilityPeriod:
+      additionalProperties: false
+      properties:
+        days:
+          enum:
+            - mon-fri
+            - sat-sun
+          type: string
+        delay_s:
+          description: The mean less free_flow_s, or 0.
+          format: double
+          type:
+            - number
+            - "null"
+        hours:
+          enum:
+            - 6-10
+            - 10-16
+            - 16-20
+            - 6-20
+          type: string
+        lottr:
+          description: p80_s over p50_s.
+          format: double
+          type:
+            - number
+            - "null"
+        mean_s:
+          description: Of those that have an estimate.
+          format: double
+          type:
+            - number
+            - "null"
+        p50_s:
+          format: double
+          type:
+            - number
+            - "null"
+        p80_s:
+          format: double
+          type:
+            - number
+            - "null"
+        p95_s:
+          format: double
+          type:
+            - number
+            - "null"
+        planning_time_index:
+          description: p95_s over free_flow_s.
+          format: double
+          type:
+            - number
+            - "null"
+        quarter_hours:
+          description: How many have an estimate.
+          format: int64
+          type: integer
+        travel_time_index:
+          description: The mean over free_flow_s.
+          format: double
+          type:
+            - number
+            - "null"
+        without:
+          additionalProperties:
+            format: int64
+            type: integer
+          description: How many have none, by the reason, or by doubt if readings may be missing. Blocked ones count as the slowest in percentiles, and the others are left out.
+          type:
+            - object
+            - "null"
+      required:
+        - days
+        - hours
+        - quarter_hours
+      type: object
     Revision:
       additionalProperties: false
       properties:
@@ -4336,6 +4656,39 @@ components:
       required:
         - area
         - width_m
+      type: object
+    Route:
+      additionalProperties: false
+      properties:
+        assumed_limit:
+          description: Some segment has no posted limit, and takes the lowest that its kind of road usually has.
+          type:
+            - boolean
+            - "null"
+        free_flow_s:
+          description: At the limits.
+          format: double
+          type: number
+        length_m:
+          format: double
+          type: number
+        line:
+          $ref: "#/components/schemas/StreetLine"
+        segments:
+          items:
+            type: string
+          type: array
+        streets:
+          description: The names of its streets, in order.
+          items:
+            type: string
+          type: array
+      required:
+        - segments
+        - streets
+        - line
+        - length_m
+        - free_flow_s
       type: object
     Rule:
       additionalProperties: false
@@ -4388,6 +4741,19 @@ components:
           type:
             - number
             - "null"
+        below_share_of_usual:
+          description: "In place of below_mps: this share of the same figure in the same hour of the last 14 days, on working days or on weekends. With bottleneck: a segment is slow only below this share of its usual mean too."
+          exclusiveMinimum: 0
+          format: double
+          maximum: 1
+          type:
+            - number
+            - "null"
+        bottleneck:
+          description: "With a query on a network: fire once for each bottleneck, in place of a speed of each segment."
+          type:
+            - boolean
+            - "null"
         by_time:
           description: "With mean: count each reading once, whatever the query's weight, as the ranking does. By distance, a few fast vehicles outweigh a queue."
           type:
@@ -4413,6 +4779,14 @@ components:
           description: Evaluate the mean in place of a percentile.
           type:
             - boolean
+            - "null"
+        min_length_m:
+          description: "With bottleneck: only once its queue is so long."
+          format: double
+          maximum: 1000000
+          minimum: 0
+          type:
+            - number
             - "null"
         quantile:
           description: One of the query's quantiles, unless the rule is on the mean or on a share.
@@ -4833,9 +5207,15 @@ components:
       additionalProperties: false
       properties:
         assumed_limit:
-          description: Some segment has no posted limit, and takes the lowest that its kind of road usually has.
+          description: As for a route.
           type:
             - boolean
+            - "null"
+        delay_s:
+          description: The estimate less free_flow_s, or 0.
+          format: double
+          type:
+            - number
             - "null"
         doubt:
           description: The reasons for doubt of all the answers that it rests on.
@@ -4869,12 +5249,13 @@ components:
           enum:
             - no_data
             - blocked
+            - changing
             - few_readings
           type:
             - string
             - "null"
         segment:
-          description: "With no_data or blocked: the first segment that is so."
+          description: The first segment to which the reason applies, unless that is the whole route.
           type:
             - string
             - "null"
@@ -4885,6 +5266,12 @@ components:
           description: One vehicle can account for the readings of over half of the length.
           type:
             - boolean
+            - "null"
+        travel_time_index:
+          description: The estimate over free_flow_s.
+          format: double
+          type:
+            - number
             - "null"
       required:
         - start_ms
@@ -10276,6 +10663,152 @@ paths:
         - token:
             - manage
       summary: Register a standing query
+  /v1/queries/{id}/bottlenecks:
+    get:
+      description: They are those of the newest window. With from_ms and to_ms they are those of that period, in whole steps of about five minutes, added up by their heads.
+      operationId: bottlenecks
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
+            type: string
+        - description: Only of the segments whose labels match, such as road=~motorway|trunk.
+          explode: false
+          in: query
+          name: selector
+          schema:
+            description: Only of the segments whose labels match, such as road=~motorway|trunk.
+            maxLength: 1000
+            type: string
+        - description: "Only of the segments whose own box touches this one: west, south, east, north."
+          explode: false
+          in: query
+          name: bbox
+          schema:
+            description: "Only of the segments whose own box touches this one: west, south, east, north."
+            items:
+              format: double
+              type: number
+            maxItems: 4
+            minItems: 4
+            type:
+              - array
+              - "null"
+        - description: Only of the segments whose name or id contains each of these words.
+          explode: false
+          in: query
+          name: search
+          schema:
+            description: Only of the segments whose name or id contains each of these words.
+            maxLength: 200
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 20
+            format: int64
+            maximum: 1000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: from_ms
+          schema:
+            format: int64
+            maximum: 7258118400000
+            minimum: 0
+            type: integer
+        - explode: false
+          in: query
+          name: to_ms
+          schema:
+            format: int64
+            maximum: 7258118400000
+            minimum: 0
+            type: integer
+        - description: Only these days, such as mon,tue or mon-fri.
+          explode: false
+          in: query
+          name: days
+          schema:
+            description: Only these days, such as mon,tue or mon-fri.
+            maxLength: 100
+            type: string
+        - description: "Only these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."
+          explode: false
+          in: query
+          name: hours
+          schema:
+            description: "Only these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."
+            maxLength: 100
+            type: string
+        - description: The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none.
+          explode: false
+          in: query
+          name: tz
+          schema:
+            description: The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none.
+            maxLength: 100
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Bottlenecks"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: Rank the bottlenecks of a network
   /v1/queries/{id}/history:
     delete:
       operationId: remove-history
@@ -10700,6 +11233,266 @@ paths:
         - token:
             - read
       summary: Show a query's newest answer
+  /v1/queries/{id}/reliability:
+    get:
+      description: It goes by the whole quarter hours of a period of at most 400 days.
+      operationId: reliability
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
+            type: string
+        - description: Their ids in the order of travel, with commas between them. Give these, or an origin and a destination.
+          explode: false
+          in: query
+          name: segments
+          schema:
+            description: Their ids in the order of travel, with commas between them. Give these, or an origin and a destination.
+            items:
+              type: string
+            maxItems: 2000
+            minItems: 1
+            type:
+              - array
+              - "null"
+        - description: A longitude and latitude such as 24.95,60.17; a junction such as Main Street & Quay; a street, for its nearest junction; or a segment's id.
+          explode: false
+          in: query
+          name: origin
+          schema:
+            description: A longitude and latitude such as 24.95,60.17; a junction such as Main Street & Quay; a street, for its nearest junction; or a segment's id.
+            maxLength: 700
+            type: string
+        - description: Places of that kind which it passes, in order.
+          explode: true
+          in: query
+          name: via
+          schema:
+            description: Places of that kind which it passes, in order.
+            items:
+              maxLength: 700
+              type: string
+            maxItems: 20
+            type:
+              - array
+              - "null"
+        - description: Like origin.
+          explode: false
+          in: query
+          name: destination
+          schema:
+            description: Like origin.
+            maxLength: 700
+            type: string
+        - explode: false
+          in: query
+          name: from_ms
+          required: true
+          schema:
+            format: int64
+            maximum: 7258118400000
+            minimum: 0
+            type: integer
+        - explode: false
+          in: query
+          name: to_ms
+          required: true
+          schema:
+            format: int64
+            maximum: 7258118400000
+            minimum: 0
+            type: integer
+        - description: Only these days, such as mon,tue or mon-fri.
+          explode: false
+          in: query
+          name: days
+          schema:
+            description: Only these days, such as mon,tue or mon-fri.
+            maxLength: 100
+            type: string
+        - description: "Only these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."
+          explode: false
+          in: query
+          name: hours
+          schema:
+            description: "Only these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."
+            maxLength: 100
+            type: string
+        - description: The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none.
+          explode: false
+          in: query
+          name: tz
+          schema:
+            description: The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none.
+            maxLength: 100
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Reliability"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: Estimate how a route's travel time varies
+  /v1/queries/{id}/route:
+    get:
+      description: It is the quickest at the limits, whatever the traffic. The map has no turn restrictions.
+      operationId: route
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
+            type: string
+        - description: Their ids in the order of travel, with commas between them. Give these, or an origin and a destination.
+          explode: false
+          in: query
+          name: segments
+          schema:
+            description: Their ids in the order of travel, with commas between them. Give these, or an origin and a destination.
+            items:
+              type: string
+            maxItems: 2000
+            minItems: 1
+            type:
+              - array
+              - "null"
+        - description: A longitude and latitude such as 24.95,60.17; a junction such as Main Street & Quay; a street, for its nearest junction; or a segment's id.
+          explode: false
+          in: query
+          name: origin
+          schema:
+            description: A longitude and latitude such as 24.95,60.17; a junction such as Main Street & Quay; a street, for its nearest junction; or a segment's id.
+            maxLength: 700
+            type: string
+        - description: Places of that kind which it passes, in order.
+          explode: true
+          in: query
+          name: via
+          schema:
+            description: Places of that kind which it passes, in order.
+            items:
+              maxLength: 700
+              type: string
+            maxItems: 20
+            type:
+              - array
+              - "null"
+        - description: Like origin.
+          explode: false
+          in: query
+          name: destination
+          schema:
+            description: Like origin.
+            maxLength: 700
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Route"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: Find the route between two ends
   /v1/queries/{id}/travel-time:
     get:
       description: It is that of the newest window. With from_ms and to_ms the reply is a list, which has one for each step of history.
@@ -10714,13 +11507,12 @@ paths:
             pattern: ^[^\x00-\x1f\x7f-\x9f]+$
             patternDescription: free of control characters
             type: string
-        - description: Their ids in the order of travel, with commas between them.
+        - description: Their ids in the order of travel, with commas between them. Give these, or an origin and a destination.
           explode: false
           in: query
           name: segments
-          required: true
           schema:
-            description: Their ids in the order of travel, with commas between them.
+            description: Their ids in the order of travel, with commas between them. Give these, or an origin and a destination.
             items:
               type: string
             maxItems: 2000
@@ -10728,6 +11520,35 @@ paths:
             type:
               - array
               - "null"
+        - description: A longitude and latitude such as 24.95,60.17; a junction such as Main Street & Quay; a street, for its nearest junction; or a segment's id.
+          explode: false
+          in: query
+          name: origin
+          schema:
+            description: A longitude and latitude such as 24.95,60.17; a junction such as Main Street & Quay; a street, for its nearest junction; or a segment's id.
+            maxLength: 700
+            type: string
+        - description: Places of that kind which it passes, in order.
+          explode: true
+          in: query
+          name: via
+          schema:
+            description: Places of that kind which it passes, in order.
+            items:
+              maxLength: 700
+              type: string
+            maxItems: 20
+            type:
+              - array
+              - "null"
+        - description: Like origin.
+          explode: false
+          in: query
+          name: destination
+          schema:
+            description: Like origin.
+            maxLength: 700
+            type: string
         - explode: false
           in: query
           name: from_ms
@@ -10847,7 +11668,7 @@ paths:
       security:
         - token:
             - read
-      summary: Estimate the travel time along some segments
+      summary: Estimate a route's travel time
   /v1/revision:
     get:
       operationId: get-revision

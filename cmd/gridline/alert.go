@@ -210,7 +210,7 @@ func (f unitFlag) condition(r api.Rule) string {
 		lasting += fmt.Sprintf(", with reports every %d s", r.ReportS)
 	}
 	if r.Bottleneck {
-		return r.Query + " has " + bottleneckCondition(r) + " " + lasting
+		return strings.TrimSuffix(r.Query+" has "+bottleneckCondition(r)+" "+lasting, " for 0 s")
 	}
 	if r.ThresholdMPS != nil {
 		return fmt.Sprintf("the share of %s over %s is %s %.10g%% %s", r.Query, f.speed(*r.ThresholdMPS), side, 100**cmp.Or(r.BelowShare, r.AboveShare), lasting)

@@ -7,7 +7,10 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/table"
 )
 
 func TestATravelTimeIsGivenOnlyWhereOneCanBeHad(t *testing.T) {
@@ -47,6 +50,107 @@ func TestATravelTimeIsGivenOnlyWhereOneCanBeHad(t *testing.T) {
 	} {
 		if response := r.request("GET", bad, ""); response.StatusCode != status {
 			t.Errorf("%s gives %d: %s", bad, response.StatusCode, r.text(response))
+		}
+	}
+}
+
+// addMotorway registers the query "roads" on six segments of 500 m in a row, which have the limit 25 m/s.
+func (r *harness) addMotorway() api.Network {
+	m := api.NetworkMap{Streets: api.Streets{Type: "FeatureCollection"}}
+	for i := range 6 {
+		line := [][2]float64{{0.001, 0.0044915 * float64(i)}, {0.001, 0.0044915 * float64(i+1)}}
+		m.Streets.Features = append(m.Streets.Features, api.Street{
+			Type: "Feature", ID: fmt.Sprint("m", i), Geometry: api.StreetLine{Type: "LineString", Coordinates: line}, Properties: api.StreetProperties{Kind: "motorway", OneWay: true, LimitMPS: 25},
+		})
+	}
+	n, err := r.client(0).PutNetwork(r.t.Context(), "town", m)
+	r.must(err)
+	q := someQuery()
+	q.Area, q.Network = api.Geometry{}, "town"
+	_, err = r.client(0).PutQuery(r.t.Context(), "roads", q)
+	r.must(err)
+	r.awaitMap(n)
+	return n
+}
+
+// sendMotorway sends the windows up to an end, with the same mean and newest speed on each segment in all. A negative mean is an incomplete row.
+func (r *harness) sendMotorway(n api.Network, from, to int, means, newest [6]float64) {
+	for end := from; end <= to; end++ {
+		pieces := r.tableOf(n, end, func(int) reading.Speed { return 0 })
+		var p table.Piece
+		p.Reset(pieces[0].Part.Header, nil, 1, 1)
+		for s, mps := range means {
+			a := answer.Answer{Status: answer.Incomplete, Covered: 0.9}
+			if mps >= 0 {
+				a = answer.Answer{Observed: 1, Count: 1000, Mean: answer.Mean(1000 * mps), Flow: answer.Flow{Newest: answer.Mean(1000 * newest[s])}}
+			}
+			p.Append(s, &table.Row{Answer: a})
+		}
+		p.Finish(new(table.Row))
+		pieces[0].Part.Packed = p.Pack()
+		r.sendPieces(pieces)
+	}
+}
+
+func TestTheNewestWindowsShowABlockageItsAgeAndItsEnd(t *testing.T) {
+	r := newHarness(t, 1)
+	n, trip := r.addMotorway(), client.Trip{Query: "roads", Origin: "m0-northbound", Destination: "m3-northbound"}
+	expect := func(want string) {
+		t.Helper()
+		estimate, err := r.client(0).TravelTime(t.Context(), trip)
+		r.must(err)
+		list, err := r.client(0).Bottlenecks(t.Context(), "roads", client.Search{}, nil)
+		r.must(err)
+		got := estimate.Reason
+		if estimate.EstimateS != nil {
+			got += fmt.Sprintf("%.0f s", *estimate.EstimateS)
+		}
+		got += fmt.Sprint(", ", list.Covered)
+		for _, b := range list.Bottlenecks {
+			got += fmt.Sprintf(", %s %.0f m for %d s %v", b.Head, b.LengthM, b.DurationS, b.AtLeast)
+		}
+		if got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+	expect("no_data, 0")
+	free, queue := [6]float64{25, 25, 25, 25, 25, 25}, [6]float64{25, 5, 5, 25, 25, 25}
+	r.sendMotorway(n, 1, 140, free, free)
+	expect("80 s, 1")
+	r.sendMotorway(n, 141, 200, [6]float64{25, 25, 20, 25, 25, 25}, queue)
+	expect("changing, 1")
+	r.sendMotorway(n, 201, 270, queue, queue)
+	expect("240 s, 1, m2-northbound 1000 m for 60 s false")
+	r.sendMotorway(n, 271, 370, queue, [6]float64{25, 5, 0, 25, 25, 25})
+	expect("blocked, 1, m2-northbound 1000 m for 150 s false")
+	r.sendMotorway(n, 371, 520, queue, free)
+	expect("changing, 1, m2-northbound 1000 m for 270 s true")
+	r.sendMotorway(n, 521, 521, [6]float64{25, 25, -1, 25, 25, 25}, free)
+	r.sendMotorway(n, 522, 540, [6]float64{25, 25, -1, 25, 25, 25}, free)
+	await(func() bool {
+		return strings.Contains(r.text(r.request("GET", "/v1/queries/roads/latest", "")), api.Incomplete)
+	})
+	expect("no_data, 0.8333")
+}
+
+func TestRequestsAndRulesThatMakeNoSenseOnANetworkAreRefused(t *testing.T) {
+	r := newHarness(t, 1)
+	r.addMotorway()
+	r.add("area")
+	for path, status := range map[string]int{
+		"roads/route?origin=m0-northbound": 422, "roads/route?origin=a&destination=b": 404, "roads/route?segments=m0-northbound&via=a": 422, "area/bottlenecks": 422,
+		"roads/bottlenecks?days=mon": 422, "roads/bottlenecks?from_ms=1&to_ms=2": 422, "roads/reliability?segments=m0-northbound&from_ms=1&to_ms=1800000000000": 422,
+	} {
+		if response := r.request("GET", "/v1/queries/"+path, ""); response.StatusCode != status {
+			t.Errorf("%s gives %d: %s", path, response.StatusCode, r.text(response))
+		}
+	}
+	for rule, status := range map[string]int{
+		`"query": "roads", "bottleneck": true`: 201, `"query": "area", "bottleneck": true`: 422, `"selector": "a=b", "bottleneck": true`: 422,
+		`"query": "roads", "bottleneck": true, "below_mps": 3`: 422, `"query": "area", "mean": true, "below_mps": 3, "below_share_of_usual": 0.5`: 422,
+	} {
+		if response := r.request("PUT", "/v1/alerts/rule", "{"+rule+"}"); response.StatusCode != status {
+			t.Errorf("%s gives %d: %s", rule, response.StatusCode, r.text(response))
 		}
 	}
 }

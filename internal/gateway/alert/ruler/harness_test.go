@@ -131,6 +131,9 @@ func (w *world) addRule(id string, r api.Rule) {
 func (w *world) answer() {
 	b := &wire.Answers{Run: 1, Number: uint64(len(w.batches) + 1), Oldest: 1, Newest: w.Second() - 1}
 	for _, id := range slices.Sorted(maps.Keys(w.view.Queries)) {
+		if w.view.Queries[id].Network != "" {
+			continue
+		}
 		speed := w.speed(id)
 		a := answer.Answer{Query: w.view.Queries[id].Key, End: w.Second(), Observed: 1, Count: 100, Mean: answer.Mean(speed) * 10, Values: []answer.Value{{Speed: speed, Low: speed, High: speed}}}
 		a.Flow.Newest = a.Mean

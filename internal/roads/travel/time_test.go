@@ -1,0 +1,92 @@
+package travel
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/api"
+)
+
+// lately gives traffic its newest readings, ten seconds apart, the newest first.
+func lately(t Traffic, speeds ...float64) Traffic {
+	for i, mps := range speeds {
+		t.Recent = append(t.Recent, Moment{10 * i, mps})
+	}
+	return t
+}
+
+func TestABlockageAndItsEndGiveNoNumberWhileTheWindowsMeanLags(t *testing.T) {
+	town := newTown(t)
+	street, motorway := Route{town.WholeLeg(town.eastbound("a")), town.WholeLeg(town.eastbound("b"))}, Route{town.WholeLeg(town.eastbound("m0")), town.WholeLeg(town.eastbound("m1"))}
+	for _, c := range []struct {
+		name, want    string
+		route         Route
+		first, second Traffic
+	}{
+		{"free", "39 s, +0, 1", street, dense(10), dense(10)},
+		{"at a red", "69 s, +30, 1.77", street, lately(dense(4), 0, 0, 0, 0, 0, 0, 0, 0, 8, 8, 8, 8), dense(10)},
+		{"standing for longer, while the mean is still fair", "blocked a", street, lately(dense(4), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 8, 8), dense(10)},
+		{"slow, and nothing gets past", "blocked b", street, dense(1), Traffic{State: Empty}},
+		{"standing", "blocked a", street, dense(0), dense(10)},
+		{"moving again, while the mean is still a jam's", "changing a", street, lately(dense(1), 9, 9, 9, 9, 9, 9, 3), dense(10)},
+		{"a steady jam", "219 s, +180, 5.62", street, lately(dense(1), 1, 0, 2, 1, 0, 2, 1), dense(10)},
+		{"one car at a red", "few_readings a", street, trafficOf(300, 5, 0), dense(10)},
+		{"an incomplete answer", "no_data b", street, dense(10), Traffic{}},
+		{"a queue that forms on a motorway", "changing m1", motorway, dense(30), lately(dense(20), 4, 4, 4, 5)},
+		{"a steady one", "117 s, +83, 3.5", motorway, dense(30), lately(dense(5), 4, 6, 5, 5)},
+	} {
+		estimate := c.route.Time(func(leg int) Traffic { return []Traffic{c.first, c.second}[leg] })
+		got := strings.TrimSpace(estimate.Reason + " " + short(estimate.Segment))
+		if estimate.EstimateS != nil {
+			got += fmt.Sprintf("%.0f s, +%.0f, %v", *estimate.EstimateS, *estimate.DelayS, *estimate.TravelTimeIndex)
+		}
+		if got != c.want {
+			t.Errorf("%s: got %s, want %s", c.name, got, c.want)
+		}
+	}
+}
+
+// A week of quarter hours from a Monday. Each hour has the times 20, 22, 24 and 30 s, and twice those from 16:00 to 20:00 on working days.
+func TestTheIndicesFollowTheirDefinitionsByTheLocalClock(t *testing.T) {
+	town := newTown(t)
+	zone, _ := time.LoadLocation("Asia/Kathmandu")
+	monday := time.Date(2027, 3, 1, 0, 0, 0, 0, zone)
+	week := func(change func(time.Time, *api.TravelTime)) api.Reliability {
+		var times []api.TravelTime
+		for start := monday; start.Before(monday.AddDate(0, 0, 7)); start = start.Add(15 * time.Minute) {
+			estimate := api.TravelTime{StartMS: start.UnixMilli(), EstimateS: new([]float64{20, 22, 24, 30}[start.Minute()/15])}
+			if start.Hour()/4 == 4 && !IsWeekend(start) {
+				*estimate.EstimateS *= 2
+			}
+			change(start, &estimate)
+			times = append(times, estimate)
+		}
+		return Route{town.WholeLeg(town.eastbound("a"))}.Reliability(times, zone)
+	}
+	expect := func(got any, want string) {
+		t.Helper()
+		if text, _ := json.Marshal(got); strings.ReplaceAll(string(text), `"`, "") != want {
+			t.Errorf("got %s, want %s", text, want)
+		}
+	}
+	r := week(func(time.Time, *api.TravelTime) {})
+	expect(r.TravelTimes, "{quarter_hours:672,mean_s:26.9,delay_s:6.9,p50_s:24,p80_s:30,p95_s:48,travel_time_index:1.34,planning_time_index:2.4}")
+	expect(r.Periods[2], "{days:mon-fri,hours:16-20,quarter_hours:80,mean_s:48,delay_s:28,p50_s:44,p80_s:60,p95_s:60,travel_time_index:2.4,planning_time_index:3,lottr:1.36}")
+	expect([]any{r.LOTTR, r.Periods[0].QuarterHours, r.Periods[1].QuarterHours, r.Periods[3].QuarterHours}, "[1.36,80,120,112]")
+
+	r = week(func(start time.Time, estimate *api.TravelTime) {
+		switch {
+		case start.Hour() == 7 && start.Minute() == 0:
+			estimate.EstimateS, estimate.Reason = nil, api.TravelBlocked
+		case start.Hour() == 8 && start.Minute() == 0:
+			estimate.Doubt = []string{api.DoubtSilent}
+		case IsWeekend(start) && start.Minute() > 0 || start.Weekday() == time.Sunday:
+			estimate.EstimateS, estimate.Reason = nil, api.TravelFewReadings
+		}
+	})
+	expect(r.Periods[0], "{days:mon-fri,hours:6-10,quarter_hours:70,without:{blocked:5,doubt:5},mean_s:24.6,delay_s:4.6,p50_s:24,p80_s:30,travel_time_index:1.23,lottr:1.25}")
+	expect([]any{r.LOTTR, r.Periods[3].MeanS, r.Periods[3].QuarterHours}, "[null,null,12]")
+}
