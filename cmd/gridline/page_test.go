@@ -36,6 +36,7 @@ func TestATrafficEngineerCanUseThePage(t *testing.T) {
 	v.clickAStreet()
 	v.studyAStreet()
 	v.studyABusRoute()
+	v.planATrip()
 	v.useAPhone()
 	v.drawAPlaceWithAPast()
 	v.drawAnArea()

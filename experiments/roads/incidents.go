@@ -113,8 +113,8 @@ type score struct {
 	queues, missed, repeated, elsewhere, wrong int
 }
 
-func (sc *score) add(n *network, incidents []incident, truth, readings record, alerts []alert) {
-	sc.hours += float64(duration-liveS) / 3600
+func (sc *score) add(n *network, seconds int, incidents []incident, truth, readings record, alerts []alert) {
+	sc.hours += float64(seconds) / 3600
 	for _, in := range incidents {
 		own := slices.DeleteFunc(slices.Clone(alerts), func(a alert) bool { return !in.explains(a) })
 		alerts, sc.repeated = slices.DeleteFunc(alerts, in.explains), sc.repeated+max(len(own)-1, 0)
@@ -147,7 +147,7 @@ func (s *scene) studyAlerts(fleets []string) {
 		f := fleetOf(name)
 		for f.seed = 0; f.seed < uint64(min(f.oneIn, 10)); f.seed++ {
 			readings := n.record(f.sample(all), false)
-			sc.add(n, incidents, truth, readings, n.alerts(readings))
+			sc.add(n, duration-liveS, incidents, truth, readings, n.alerts(readings))
 		}
 		fmt.Println(s.name, name, &sc)
 	}

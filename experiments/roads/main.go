@@ -19,6 +19,10 @@ import (
 )
 
 func main() {
+	if os.Args[1] == "live" {
+		studyLive(os.Args[2], os.Args[3:])
+		return
+	}
 	command, s := os.Args[1], loadScene(os.Args[2])
 	if command == "travel" || command == "blocked" {
 		s.studyTravel(command, os.Args[3])

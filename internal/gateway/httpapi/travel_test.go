@@ -5,12 +5,14 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/table"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 func TestATravelTimeIsGivenOnlyWhereOneCanBeHad(t *testing.T) {
@@ -124,12 +126,13 @@ func TestTheNewestWindowsShowABlockageItsAgeAndItsEnd(t *testing.T) {
 	r.sendMotorway(n, 271, 370, queue, [6]float64{25, 5, 0, 25, 25, 25})
 	expect("blocked, 1, m2-northbound 1000 m for 150 s false")
 	r.sendMotorway(n, 371, 520, queue, free)
-	expect("changing, 1, m2-northbound 1000 m for 270 s true")
+	expect("changing, 1, m2-northbound 1000 m for 300 s true")
 	r.sendMotorway(n, 521, 521, [6]float64{25, 25, -1, 25, 25, 25}, free)
-	r.sendMotorway(n, 522, 540, [6]float64{25, 25, -1, 25, 25, 25}, free)
-	await(func() bool {
-		return strings.Contains(r.text(r.request("GET", "/v1/queries/roads/latest", "")), api.Incomplete)
-	})
+	r.send(answer.Answer{End: testStart + 521}) // which tells the time
+	// An incomplete window is shown once the other merger has had its time.
+	for i := 0; i < 100 && !strings.Contains(r.text(r.request("GET", "/v1/queries/roads/latest", "")), api.Incomplete); i++ {
+		r.gateways[0].Do(func(now node.Now) { r.gateways[0].later += 200 * time.Millisecond; r.gateways[0].Advance(now) })
+	}
 	expect("no_data, 0.8333")
 }
 

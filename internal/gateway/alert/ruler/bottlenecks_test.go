@@ -155,7 +155,7 @@ func heardOfRandomQueues(t *testing.T, seed uint64, faults func(*motorway, *host
 		case random.IntN(3) == 0:
 			road[i] = '.'
 		default:
-			road[i], road[i+1] = road[i+1], road[i+1]
+			road[i] = road[i+1]
 		}
 		return string(road)
 	}

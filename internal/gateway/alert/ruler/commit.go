@@ -94,8 +94,11 @@ func (s *shard) saveWithin(now node.Now, d time.Duration) int64 {
 }
 
 // saveSoon is saveWithin for a change that a new owner could make again from the answers.
+// The time counts from the window, or owners that each die young would put off one change until its window is no longer kept.
 func (s *shard) saveSoon(now node.Now) int64 {
-	return s.saveWithin(now, min(longestUnsaved, s.rule.ruler.seen.retention/5))
+	seen := &s.rule.ruler.seen
+	behind := time.Duration(max(seen.millis-s.rule.through.After.Millis(), 0)) * time.Millisecond
+	return s.saveWithin(now, max(min(longestUnsaved, seen.retention/5)-behind, 0))
 }
 
 func (s *shard) await(due time.Duration, safe mark) {
