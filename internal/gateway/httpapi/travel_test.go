@@ -116,6 +116,7 @@ func TestTheNewestWindowsShowABlockageItsAgeAndItsEnd(t *testing.T) {
 		}
 	}
 	expect("no_data, 0")
+	r.send(answer.Answer{End: testStart + 1})
 	free, queue := [6]float64{25, 25, 25, 25, 25, 25}, [6]float64{25, 5, 5, 25, 25, 25}
 	r.sendMotorway(n, 1, 140, free, free)
 	expect("80 s, 1")
@@ -128,9 +129,9 @@ func TestTheNewestWindowsShowABlockageItsAgeAndItsEnd(t *testing.T) {
 	r.sendMotorway(n, 371, 520, queue, free)
 	expect("changing, 1, m2-northbound 1000 m for 300 s true")
 	r.sendMotorway(n, 521, 521, [6]float64{25, 25, -1, 25, 25, 25}, free)
-	r.send(answer.Answer{End: testStart + 521}) // which tells the time
 	// An incomplete window is shown once the other merger has had its time.
 	for i := 0; i < 100 && !strings.Contains(r.text(r.request("GET", "/v1/queries/roads/latest", "")), api.Incomplete); i++ {
+		r.send(answer.Answer{End: testStart + 521 + reading.Second(i/5)}) // which tells the time
 		r.gateways[0].Do(func(now node.Now) { r.gateways[0].later += 200 * time.Millisecond; r.gateways[0].Advance(now) })
 	}
 	expect("no_data, 0.8333")
