@@ -112,6 +112,8 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Real streets](streets.md) | Ways are joined and cut again into stretches, kept in a file beside the gateways, and found by a scan. |
 | [A street beside a faster road](beside-a-faster-road.md) | A lesser road's corridor keeps out of reach of a greater one's position errors, or is marked as mixed. |
 | [Matching readings to roads](road-matching.md) | A stateless rule in integers. Kind and speed can move a reading only so far, and never without marking it. |
+| [Travel times](travel-times.md) | Length over the mean by time, summed. The newest readings say when the window's mean is no longer true, and there is then no number. |
+| [Bottlenecks](bottlenecks.md) | Slow segments are joined by the map, and need several vehicles. Only rules keep events; rankings look back. |
 | [Segments for users](segments-for-users.md) | Handlers ask a place, which is a query or a segment. A window has the version of the map that was in force at its start. |
 | [A query on a network](network-queries.md) | Mergers read seconds as blocks, match them once in background jobs, and sketch all segments at once. |
 | [History of segments](segment-history.md) | A file for each bin of arrival, in chunks that can be read alone. |

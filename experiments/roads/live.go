@@ -89,19 +89,51 @@ func layOut(dir string, motorway *study, towns []*study) (tiles []*tile) {
 		}
 		t.sent = slices.DeleteFunc(fleet{20, 3, 30, uint64(100 + i)}.sample(t.all), func(r report) bool { return r.truth.second < t.first || r.truth.second >= t.first+runS })
 		for _, r := range t.sent {
-			p, second := t.moved(r.at.Degrees()), r.truth.second-t.first
-			degrees, _ := r.heading.Degrees()
-			rows[second] = append(rows[second], fmt.Sprintf("%s%d,%d,%.7f,%.7f,%v,%v\n", t.prefix(), r.truth.vehicle, 1000*second+100, p[0], p[1], r.speed.MPS(), degrees))
+			second := r.truth.second - t.first
+			rows[second] = append(rows[second], r.row(t.prefix(), 1000*int64(second)+100, t.moved(r.at.Degrees())))
 		}
 		tiles = append(tiles, t)
 	}
+	writeCity(dir, all, slices.Concat(rows...))
+	return tiles
+}
+
+func (r report) row(prefix string, ms int64, at streets.Point) string {
+	degrees, _ := r.heading.Degrees()
+	return fmt.Sprintf("%s%d,%d,%.7f,%.7f,%v,%v\n", prefix, r.truth.vehicle, ms, at[0], at[1], r.speed.MPS(), degrees)
+}
+
+func writeCity(dir string, all api.Streets, rows []string) {
 	c := streets.City(all.Features)
 	c.Stations = streets.ProposeStations(all.Features, 3)
 	check(os.MkdirAll(dir, 0o755))
 	check(os.WriteFile(dir+"/city.json", must(json.Marshal(c)), 0o644))
 	check(streets.Save(dir+"/city.streets.geojson", all))
-	check(os.WriteFile(dir+"/feed.csv", []byte("vehicle,t_ms,lon,lat,speed_mps,heading_deg\n"+strings.Join(slices.Concat(rows...), "")), 0o644))
-	return tiles
+	check(os.WriteFile(dir+"/feed.csv", []byte("vehicle,t_ms,lon,lat,speed_mps,heading_deg\n"+strings.Join(rows, "")), 0o644))
+}
+
+// studyImported is studyTravel with a real cluster's estimates.
+func (s *scene) studyImported(dir string, f fleet) {
+	n, first := s.network(), time.Now().Truncate(24*time.Hour).AddDate(0, 0, -2).UnixMilli()
+	var rows []string
+	for _, r := range f.sample(s.reports(feed{accuracyM, 1, "frozen"})) {
+		lon, lat := r.at.Degrees()
+		rows = append(rows, r.row("", first+1000*int64(r.truth.second), streets.Point{lon, lat}))
+	}
+	writeCity(dir, s.streets, rows)
+	gridline, c, stop := startCluster(dir)
+	defer stop()
+	gridline("query", "add-streets")
+	gridline("history", "import", dir+"/feed.csv")
+	for _, window := range []int32{300, 900} {
+		fmt.Println(s.name, f, window, judgeTravel(s.drivenRoutes(n), func(r *drivenRoute, from, to int32) api.TravelTime {
+			trip := client.Trip{Query: "streets"}
+			for _, segment := range r.segments {
+				trip.Segments = append(trip.Segments, n.ID(n.numbers[segment]))
+			}
+			return must(c.TravelTimes(context.Background(), trip, api.Period{FromMS: first + 1000*int64(from), ToMS: first + 1000*int64(to)}))[0]
+		}, window))
+	}
 }
 
 // startCluster returns a function that runs the program on it, a client, and a function that ends it.

@@ -4,7 +4,11 @@
 //	roads left FOLDER FEEDS                       the same in a mirror, where traffic keeps left
 //	roads lawful FOLDER FEEDS                     the same without the side streets' speeders
 //	roads variants FOLDER FEEDS BASE CHANGES...   rules in floating point, with a reading every 5 s
+//	roads travel|blocked|alerts FOLDER FLEETS     travel times, the same around blockages, and bottlenecks, without a cluster
+//	roads live OUT MOTORWAY TOWNS...              bottlenecks on a real cluster of the program $GRIDLINE, for 17 minutes
+//	roads imported FOLDER FLEET                   travel times from such a cluster's history
 //
+// FLEETS is like 20/3-30,1/5-5: one vehicle in so many reports, every so many seconds.
 // FEEDS is like 3/frozen,8/none: the error of positions in metres, and the headings. BASE and CHANGES are like cap=4,kind=0, as variant.go has them.
 package main
 
@@ -26,6 +30,10 @@ func main() {
 	command, s := os.Args[1], loadScene(os.Args[2])
 	if command == "travel" || command == "blocked" {
 		s.studyTravel(command, os.Args[3])
+		return
+	}
+	if command == "imported" {
+		s.studyImported(os.Args[2]+"/cluster", fleetOf(os.Args[3]))
 		return
 	}
 	if command == "alerts" {
