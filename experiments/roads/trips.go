@@ -104,7 +104,9 @@ func judgeTravel(routes []*drivenRoute, estimate estimator, window int32) string
 func timeFrom(r *drivenRoute, second float64, passes map[int32][]pass) float64 {
 	now := second
 	for _, s := range r.segments {
-		p := slices.MinFunc(passes[s], func(a, b pass) int { return cmp.Compare(math.Abs(float64(a.enter)-now), math.Abs(float64(b.enter)-now)) })
+		p := slices.MinFunc(passes[s], func(a, b pass) int {
+			return cmp.Compare(math.Abs(float64(a.enter)-now), math.Abs(float64(b.enter)-now))
+		})
 		now += float64(p.leave - p.enter)
 	}
 	return now - second

@@ -14,7 +14,7 @@ import (
 const (
 	stepS     = 10
 	accuracyM = 8
-	liveS = 300 // a longer window stands for a step of history
+	liveS     = 300 // a longer window stands for a step of history
 )
 
 // A fleet is the vehicles that report: one in so many, each at its own interval of least to most seconds.
