@@ -178,7 +178,15 @@ func nationFrames(c *city.City, land *nation.Nation, s reading.Second) (encoded 
 		readings[v] = land.Reading(uint64(v), s)
 		readings[v].Attributes = readings[v].Attributes.With(reading.CohortOf(uint64(v)))
 	}
-	return framesOf(c, readings, rand.New(rand.NewPCG(1, uint64(s))))
+	for _, listed := range framesOf(c, readings, rand.New(rand.NewPCG(1, uint64(s)))) {
+		f := frame.Reopen(listed)
+		for _, share := range f.Shares {
+			f.Whole = f.Whole.With(share.Cell)
+		}
+		f.Shares = slices.DeleteFunc(f.Shares, func(s frame.Share) bool { return len(s.Speeds) == 0 })
+		encoded = append(encoded, f.Encode())
+	}
+	return encoded
 }
 
 func (n *benchNation) clock() node.Now { return node.Now{Mono: time.Since(n.began) + n.skipped} }
