@@ -122,14 +122,23 @@ func (s *Subscription) NextBatch(batch []api.Answer) ([]api.Answer, error) {
 	if err != nil {
 		return batch, err
 	}
-	for batch = append(batch, a); s.link.buffered(); {
-		n := len(batch)
-		batch = slices.Grow(batch, 1)
-		if fresh, _ := s.read(&batch[:n+1][n]); fresh { // reading what is buffered cannot fail
-			batch = batch[:n+1]
-		}
+	batch = append(batch, a)
+	if !s.link.buffered() {
+		return batch, nil
 	}
-	return batch, nil
+	first := len(batch)
+	batch = s.link.columns.ReadAll(batch)
+	kept := first
+	for i := first; i < len(batch); i++ {
+		if !s.isNew(s.parser.name(s.link.columns.Query(len(batch)-1-i), &batch[i]), &batch[i]) {
+			continue
+		}
+		if kept < i {
+			batch[kept] = batch[i]
+		}
+		kept++
+	}
+	return batch[:kept], nil
 }
 
 // Close ends the subscription.
@@ -141,15 +150,21 @@ func (s *Subscription) read(a *api.Answer) (fresh bool, err error) {
 	if isolated && time.Since(s.probedAt) > probeEvery {
 		s.leaveIsolated()
 	}
-	switch {
-	case q == nil:
+	if q == nil {
 		return false, err
-	case s.link.positioned:
-		return q.last.Advance(a), nil
-	case q.last.EndMS == 0 && !resume.Trim(a, s.options.AfterMSOf[q.id]):
-		return false, nil
 	}
-	return q.last.AdvanceUnstated(a), nil
+	return s.isNew(q, a), nil
+}
+
+// isNew moves a query's position past one of its answers, and reports whether the caller has yet to have that.
+func (s *Subscription) isNew(q *seenQuery, a *api.Answer) bool {
+	switch {
+	case s.link.positioned:
+		return q.last.Advance(a)
+	case q.last.EndMS == 0 && !resume.Trim(a, s.options.AfterMSOf[q.id]):
+		return false
+	}
+	return q.last.AdvanceUnstated(a)
 }
 
 // leaveIsolated moves to a gateway that is not isolated. If all are, no gateway can do better, so it stays and takes the gaps.

@@ -12,7 +12,24 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/table"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
+
+// varyRows makes the rows differ as real ones do, in every column that an answer with readings has.
+func varyRows(pieces []*wire.TablePiece) {
+	var p table.Piece
+	for _, m := range pieces {
+		_ = m.Part.Unpack(&p)
+		for i := range p.Listed {
+			vehicles := 3 + rand.Uint32N(60)
+			p.Count[i], p.Standing[i], p.CloseCalls[i], p.Error[i] = 200+rand.Uint64N(900), rand.Uint64N(200), rand.Uint64N(100), rand.Uint32N(10_000)
+			p.Mean[i], p.Above[0][i] = p.Mean[i]+answer.Mean(rand.IntN(500)), rand.Float64()
+			p.Flow[i].Fleet.Sampling = answer.Sampling{Vehicles: vehicles, Effective: 7 * vehicles, MeanMargin: reading.Speed(20 + rand.IntN(100))}
+		}
+		m.Part.Packed = p.Pack()
+	}
+}
 
 // BenchmarkAMillionSegments times one window in which every segment has readings, from its first piece on.
 func BenchmarkAMillionSegments(b *testing.B) {
@@ -25,6 +42,7 @@ func BenchmarkAMillionSegments(b *testing.B) {
 			b.StopTimer()
 			end++
 			pieces := r.tableOf(n, end, func(int) reading.Speed { return reading.Speed(100 + rand.IntN(2000)) })
+			varyRows(pieces)
 			b.StartTimer()
 			r.sendPieces(pieces)
 			read()

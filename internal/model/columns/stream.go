@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -185,3 +186,32 @@ func (r *Reader) Read(a *api.Answer) (query []byte) {
 	r.read(r.next-1, a, &r.memory)
 	return r.query.at(r.next - 1)
 }
+
+// ReadAll appends the batch's other answers, as Read would. Query returns the query of each, by how many follow it.
+// A row takes longer to make than to receive, so those of a large batch are made side by side.
+func (r *Reader) ReadAll(answers []api.Answer) []api.Answer {
+	const rowsOfPart, mostWorkers = 512, 4
+	first, before, rows := r.next, len(answers), r.Left()
+	answers, r.next = slices.Grow(answers, rows)[:before+rows], r.rows
+	read := func(from, to int, memory *blocks) {
+		for i := from; i < to; i++ {
+			r.read(first+i, &answers[before+i], memory)
+		}
+	}
+	workers := min(rows/rowsOfPart, mostWorkers, runtime.GOMAXPROCS(0))
+	if workers < 2 {
+		read(0, rows, &r.memory)
+		return answers
+	}
+	var parts sync.WaitGroup
+	for i := 1; i < workers; i++ {
+		own := blocks{segments: r.memory.segments}
+		parts.Go(func() { read(i*rows/workers, (i+1)*rows/workers, &own) })
+	}
+	read(0, rows/workers, &r.memory)
+	parts.Wait()
+	return answers
+}
+
+// Query returns the query's id of the answer that has so many after it in the batch. It is valid until NextBatch.
+func (r *Reader) Query(after int) []byte { return r.query.at(r.rows - 1 - after) }
