@@ -116,7 +116,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Bottlenecks](bottlenecks.md) | Slow segments are joined by the map, and need several vehicles. Only rules keep events; rankings look back. |
 | [Segments for users](segments-for-users.md) | Handlers ask a place, which is a query or a segment. A window has the version of the map that was in force at its start. |
 | [A query on a network](network-queries.md) | Mergers read seconds as blocks, match them once in background jobs, and sketch all segments at once. |
-| [History of segments](segment-history.md) | A file for each bin of arrival, in chunks that can be read alone. |
+| [History of segments](segment-history.md) | A file for each bin of arrival, in chunks that can be read alone, and exact sums as a cache. |
 | [The benchmark of a nation](nation.md) | Suppliers make their own readings, sampled streets are matched again, and the kernel counts the bytes between zones. |
 | [Tags](tags.md) | A tag's number is its name in base 40, so no two collide and no node needs a list. |
 | [The office's tools](office-tools.md) | History's table gets geometry, a Kafka topic is its export's only state, and a question about segments indexes only the streets near them. |

@@ -46,3 +46,15 @@ Its profiles show only what a starved merger does, but that is extra work when i
 | 11% | `Coverage.AppendShed`, for the small queries |
 | 10%, partly the first row's | `network.gapsOf`, which has a map entry for each cell and second |
 | 460 of 1,570 MB | what was shed, refused or missing, by cell: `ObserveShare`, `readRefusals` and lists of groups |
+
+## Full size
+
+Each is one run of 180 s, on 18 cores of which other work took 10 or 11. No checked answer was wrong, and both ended with a report.
+
+| program | unsaved | small queries: p50, p99 | tables: last row | cores: stations, mergers | GB | bytes between zones |
+|---|---|---|---|---|---|---|
+| e78f0316 | 11% | 632 ms, never | 3.6 s, 3.5 s, and two never | 7.6, 4.2 | 17.6 | 55 |
+| with filters in the stations' index, and [less rounding](network-queries.md#late-readings-and-two-queries) | 0 | 643, 2,430 ms | 4.5 s, 14.9 s, and one never | 4.4, 4.1 | 15.9 | 54 |
+
+The first collapsed after 125 s: searching the index of repeats on disk took a third of the stations' CPU, and three groups then kept changing their writers.
+In the second, a quarter of a merger went into finding one vehicle's stop in the small queries' windows, which grew as those filled.

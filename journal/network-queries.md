@@ -60,6 +60,50 @@ A gateway sends no row until it has the whole table, so the merger's time and th
 
 That run found a wrong answer which no smaller test had. A row's error was rounded up to ε itself, and the band of a share was then wider than 2ε by one rounding, in 3 of 2,955 rows. The error now stops 2⁻⁴⁷ short of ε.
 
+## Late readings and two queries
+
+The first run of [`nation`](nation.md) at full size gave the network 36% of a merger, most of it rounding. The benchmark above had hidden that, since its readings were punctual.
+It now takes `-city.late feeds -nation.both -nation.age 17`. All figures here are from a busy machine, with a tenth of the segments and readings, and include 0.04 cores that do not grow with those.
+
+| | cores | MB |
+|---|--:|--:|
+| before | 0.49 | 988 |
+| with the first three changes below, which were only timed together | 0.12 | 531 |
+
+| change | why | by itself |
+|---|---|---|
+| A reading is staged once, under its step, its first cut-off and its bin of arrival. | It was staged and rounded once for windows and again as an addition. Lots are joined as soon as no window or bin tells them apart. | |
+| A step is rounded a minute after its end, or when runs have 256 bytes a segment. Small runs are joined by copying. | Each sixteenth lot of a step that was over had the whole step rounded again, and late readings bring 40 lots a second. Rounding every 16 readings of a segment saved nearly no memory. | |
+| A table of filings by step, in place of a map by second. | The map took 3% of a merger. | |
+| Loops that take an entry of one byte without a call. | | With the next row, `BenchmarkRounding`'s window went from 9.8 to 7.4 µs a segment. By the profile this row is 15%. |
+| Cohorts in words of eight bytes ([patch](../experiments/segments-small-cohorts.patch)) | | The other 10%, for 12% more memory. Not kept. |
+
+At full size, on real processes, the network's jobs then took 0.34 cores of a merger, against 0.73. Neither run had filled the windows, and both fell behind.
+
+**The roofline, again.** Matching needs 36 ns for a reading. Each query stages it in about 5 ns and sorts it in 10. A window decodes an entry in about 1.5 ns, and there are 0.6 entries a reading in each of 20 steps.
+With rows and history that is about 100 ns, or 0.2 cores. With full windows we estimate 0.6 from the benchmark's profile, half of it in summing windows.
+Two things would close half of that gap, and were not built: sharing the lots of queries with the same filter (about 0.15 cores and 1.5 GB), and keeping sums of five steps (0.05 cores).
+
+**A starved merger** did more than a healthy one. These were mended, and not timed apart:
+
+- A missing or shedding shard was noted for each of its 2,000 cells, in each second, age and lot. It is now one note until a table is made. `City.CellsOf` went through all cells each time, and is now remembered.
+- A window that came due during its sum threw that away and began again. It now waits for the sum, which gets all cores.
+- Jobs are started by the main loop. When other queries held that for most of a second, the network got 0.35 cores while others were free, and a table became a gap. A job is now longer by as much as the last one waited for the loop.
+
+## From the seal to the subscriber
+
+Each merger of a pair still makes every row, so that neither needs the other. But they begin at opposite ends, and a gateway has the table when they meet. That needed no message.
+The gateway writes a batch while it makes the next ones, and the Go client decompresses the next batch while it reads one.
+
+These are three alternating runs on a quiet machine of 32 cores, of `bench --profile nation --seconds 60 --refresh 20s --rate 1500000 --queries 5000`. The later program also has others' work on stations and small queries.
+
+| | first row, ms | last row, ms | rows' p99 | mergers' cores |
+|---|---|---|---|---|
+| e78f0316 | 876 to 1,163 | 1,735 to 4,218 | 4,090, 2,340, 2,410 | 4.34, 3.35, 4.03 |
+| with the changes so far | 799 to 919 | 1,684 to 1,922 | 1,900, 1,770, 1,820 | 1.83, 1.68, 1.43 |
+
+**Wrong guess:** that the gateway must send pieces before their table is whole. The table is whole 0.25 s after the small queries are answered, so that could gain 0.15 s, and would complicate every reader. The stream takes 0.9 s.
+
 ## How it is checked
 
 The checker tries every street for every reading. It checks each row in the merger's tests, in the simulation under random faults with late senders and a change of map, and on real processes that are killed.
@@ -70,4 +114,4 @@ Of 16 planted bugs, two were at first not found: a window that counts a second p
 - A table that lacks a station waits for its patience as a whole.
 - A restarted merger fills from the stations, not from the other of its pair, and needs the store for the map.
 - Matching is not charged to any query's budget. An old version matches every reading for `late_s` and a bin more.
-- Late readings have not been timed at this size.
+- Raising `late_s` makes both mergers fill their windows again at once.
