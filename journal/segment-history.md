@@ -50,6 +50,7 @@ A day is not summed if one of its bins has copies with different versions of the
 
 **Old maps.** A network lists its last 64 versions. Any other is removed once it is older than history is kept, unless a bin of any cluster in the store names it. Only headers are read, oldest first, so a map that is in use is soon found.
 Our first version told folders from files by their size, which is not 0 on a disk, and so removed a map that another cluster's bins had. Its test caught that.
+The simulation, whose store gives its files no times, then had a compactor that was cut off remove a new map. So the compactor first catches up with the leader, and keeps a file of unknown age.
 
 ## What is left
 

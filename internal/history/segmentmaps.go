@@ -11,13 +11,17 @@ import (
 	"github.com/gridline/gridline/internal/history/networkfiles"
 )
 
-// ExpireMaps removes the maps that were stored before a time, unless they are among some versions, or a bin of any cluster in the store has them.
+// ExpireMaps removes the maps that were stored before a time, unless the cluster lists them or may do so, or a bin of any cluster in the store has them.
 // Another cluster that has such a map without any bins puts it back from its nodes' copies.
-func (h *History) ExpireMaps(ctx context.Context, kept []string, before time.Time) error {
+func (h *History) ExpireMaps(ctx context.Context, before time.Time, listed func() (versions []string, known bool)) error {
 	unused, err := networkfiles.StoredBefore(ctx, h.Store, before)
-	unused = slices.DeleteFunc(unused, func(version string) bool { return slices.Contains(kept, version) })
 	if err != nil || len(unused) == 0 {
 		return err
+	}
+	kept, known := listed()
+	unused = slices.DeleteFunc(unused, func(version string) bool { return slices.Contains(kept, version) })
+	if !known || len(unused) == 0 {
+		return nil
 	}
 	folders, err := h.Store.List(ctx, "")
 	for i := 0; err == nil && i < len(folders); i++ {

@@ -141,11 +141,13 @@ func TestAMapGoesOnlyWhenItIsOldAndNeitherTheViewNorAnyClustersBinHasIt(t *testi
 		err = errors.Join(err, h.Store.Write(ctx, path.Join(networkfiles.Folder, name), []byte("x")))
 	}
 	soon := time.Now().Add(time.Hour)
+	all := []string{"in-view", "unused", "v"}
 	for _, step := range []struct {
-		before time.Time
-		left   []string
-	}{{soon.AddDate(0, 0, -1), []string{"in-view", "unused", "v"}}, {soon, []string{"in-view", "v"}}} {
-		err = errors.Join(err, h.ExpireMaps(ctx, []string{"in-view"}, step.before))
+		before    time.Time
+		viewKnown bool
+		left      []string
+	}{{soon.AddDate(0, 0, -1), true, all}, {soon, false, all}, {soon, true, []string{"in-view", "v"}}} {
+		err = errors.Join(err, h.ExpireMaps(ctx, step.before, func() ([]string, bool) { return []string{"in-view"}, step.viewKnown }))
 		if left, _ := networkfiles.StoredBefore(ctx, h.Store, soon); err != nil || !slices.Equal(left, step.left) {
 			t.Errorf("%v are left, not %v (%v)", left, step.left, err)
 		}

@@ -60,13 +60,6 @@ func (t *binsTask) plan(now node.Now) work {
 		kept.TendFrom = reading.Second(began.AddDate(0, 0, -1).Unix())
 	}
 	standing, expired := t.Gateway.Standing(false), began.AddDate(0, 0, -v.City.HistoryDays)
-	var maps []string
-	for _, n := range v.Networks {
-		for _, version := range n.Versions {
-			maps = append(maps, version.Version)
-		}
-	}
-	own := t.Folder(v.Cluster.ID)
 	return func(ctx context.Context) (time.Duration, error) {
 		kept.Standing = keysOf(standing)
 		var err error
@@ -75,7 +68,7 @@ func (t *binsTask) plan(now node.Now) work {
 		}
 		err = errors.Join(err, kept.Compact(ctx, began.Add(-t.pace.Settle), expired))
 		if allDays {
-			err = errors.Join(err, own.ExpireMaps(ctx, maps, expired))
+			err = errors.Join(err, t.expireMaps(ctx, kept.Cluster, expired))
 		}
 		compacted := began
 		_ = t.Env.Locked(func(now node.Now) error {
@@ -84,6 +77,21 @@ func (t *binsTask) plan(now node.Now) work {
 		})
 		return t.pace.Bins, errors.Join(err, kept.Sum(ctx, compacted))
 	}
+}
+
+// expireMaps keeps the versions that the networks list. It does nothing without the leader, since a stale view may lack some.
+func (t *binsTask) expireMaps(ctx context.Context, cluster string, before time.Time) error {
+	return t.Folder(cluster).ExpireMaps(ctx, before, func() (listed []string, known bool) {
+		known = t.Env.CatchUp(ctx) == nil && t.Env.Locked(func(node.Now) error {
+			for _, n := range t.Gateway.View().Networks {
+				for _, v := range n.Versions {
+					listed = append(listed, v.Version)
+				}
+			}
+			return nil
+		}) == nil
+		return listed, known
+	})
 }
 
 // timeAt returns the earlier of the cluster's time and the machine's, since files expire by it. It needs the node's lock.

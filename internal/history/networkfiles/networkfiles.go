@@ -47,11 +47,13 @@ func Read(ctx context.Context, s store.Store, version string) (m *roads.Map, _ e
 	return m, nil
 }
 
-// StoredBefore returns, in order, the versions whose maps were last written before a time.
+// StoredBefore returns, in order, the versions whose maps are known to have been last written before a time.
 func StoredBefore(ctx context.Context, s store.Store, before time.Time) (versions []string, _ error) {
 	folders, err := store.ListFolders(ctx, s, Folder, "0", "z")
 	for version, entries := range folders {
-		if slices.ContainsFunc(entries, func(e store.Entry) bool { return e.Name == fileName && e.Modified.Before(before) }) {
+		if slices.ContainsFunc(entries, func(e store.Entry) bool {
+			return e.Name == fileName && !e.Modified.IsZero() && e.Modified.Before(before)
+		}) {
 			versions = append(versions, version)
 		}
 	}
