@@ -105,6 +105,7 @@ func replaceTwo(s *injection) {
 	s.vehicles.lostBeforeMS.Store(math.MaxInt64)
 	_ = s.require(s.awaitRecovery(s.ctx, o.down...))
 	s.startOnNewMachines(o.down, drive.Empty)
+	s.vehicles.givenUpMS.Store(time.Now().UnixMilli())
 	_ = s.operate("machine", "remove", "--replaced", o.down[0], o.down[1]) && s.require(s.awaitRecovery(s.ctx))
 	s.historyMS = time.Now().UnixMilli()
 	s.vehicles.lostBeforeMS.Store(s.historyMS)

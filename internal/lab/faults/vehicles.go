@@ -37,6 +37,7 @@ type vehicles struct {
 	resender     *client.Sender
 	first        reading.Second
 	calm         atomic.Bool  // there is no surge meanwhile
+	givenUpMS    atomic.Int64 // when an operator last gave seconds up
 	lostBeforeMS atomic.Int64 // readings older than this may have been in a lost log, so their statuses may be forgotten
 
 	mu       sync.Mutex
@@ -115,6 +116,9 @@ func (v *vehicles) recordStatuses(batch *load.StationSecond) {
 // recordAck records a reading's status. The cluster must remember it for ResendHorizonS seconds,
 // unless the log that held it was lost or abandoned.
 func (v *vehicles) recordAck(r client.Reading, outcome client.ReadingStatus) {
+	if at := v.givenUpMS.Load(); r.Time < at && r.Time+outcome.Age().Millis() > at-1000 && outcome.Age() > 0 {
+		outcome = client.Unknown // A lost log may have given it another age. It must still count at most once.
+	}
 	if v.record.Ack(r, outcome); outcome != client.Expired || r.Time < v.lostBeforeMS.Load() {
 		return
 	}
