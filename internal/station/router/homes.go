@@ -45,7 +45,7 @@ func (r *routes) hasOneHome(cell grid.Cell) bool {
 
 // FollowHomes must be called when the view's homes have changed.
 func (r *Router) FollowHomes() {
-	clear(r.routes.homeLanes.pages)
+	r.routes.homeLanes.forget()
 	maps.DeleteFunc(r.routes.movedFrom, func(shard city.ShardID, _ reading.Second) bool {
 		m := r.View.Homes[shard].Moving()
 		return m == nil || m.Released != 0

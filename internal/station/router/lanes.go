@@ -5,6 +5,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -99,27 +100,43 @@ func (r *Router) locate(all *[locatedAtOnce]located, readings []reading.Reading,
 
 // findLane returns the lane of the group that is thought to own a reading's slot.
 func (r *Router) findLane(cell grid.Cell, block packed.Block, vehicle uint64, second reading.Second, delayed bool) *lane {
+	lent := r.routes.homeLanes.lent[cell]
 	switch {
-	case !r.routes.homeLanes.lent[cell] && r.routes.hasOneHome(cell):
-		l := r.laneOf(r.homeOf(cell), block)
-		r.routes.homeLanes.set(cell, l)
-		return l
-	case delayed:
+	case lent != nil && lent.home != nil:
+		if owner := ownerBy(lent.transfers, lent.home.queue.group, vehicle, second); !delayed && owner != lent.home.queue.group {
+			return r.laneOf(owner, block)
+		}
+		return lent.home
+	case r.routes.hasOneHome(cell):
+		home := r.laneOf(r.homeOf(cell), block)
+		if lent == nil {
+			r.routes.homeLanes.set(cell, home)
+			return home
+		}
+		lent.home = home
+	}
+	if delayed {
 		return r.laneOf(r.homeOf(cell), block)
 	}
 	return r.laneOf(r.routes.owner(cell, vehicle, second), block)
 }
 
-// homeLanes remembers the lanes of the cells that are not known ever to have been lent, and have not lately moved.
+// homeLanes remembers the lanes of the cells that have not lately moved. Those that are known to have been lent are kept apart.
 type homeLanes struct {
 	pages []*[pageCells]*lane
-	lent  map[grid.Cell]bool
+	lent  map[grid.Cell]*lentCell
+}
+
+// A lentCell has all that a reading needs to find its lane, since the cells that are lent are those with the most readings.
+type lentCell struct {
+	transfers []ownership.Transfer // as in routes
+	home      *lane                // nil until it is found
 }
 
 const pageCells = 64
 
 func newHomeLanes(g *grid.Grid) homeLanes {
-	return homeLanes{make([]*[pageCells]*lane, g.Cells()/pageCells+1), map[grid.Cell]bool{}}
+	return homeLanes{make([]*[pageCells]*lane, g.Cells()/pageCells+1), map[grid.Cell]*lentCell{}}
 }
 
 // of returns nil if it does not have a cell's.
@@ -138,9 +155,17 @@ func (h *homeLanes) set(cell grid.Cell, l *lane) {
 }
 
 // noteLent may be given a cell that the grid lacks.
-func (h *homeLanes) noteLent(cell grid.Cell) {
+func (h *homeLanes) noteLent(cell grid.Cell, transfers []ownership.Transfer) {
 	if int(cell/pageCells) < len(h.pages) {
-		h.lent[cell] = true
+		h.lent[cell] = &lentCell{transfers: transfers}
 		h.set(cell, nil)
+	}
+}
+
+// forget is for when homes have changed.
+func (h *homeLanes) forget() {
+	clear(h.pages)
+	for _, lent := range h.lent {
+		lent.home = nil
 	}
 }

@@ -83,8 +83,9 @@ func (r *routes) set(cell grid.Cell, transfers []ownership.Transfer) {
 	r.transfers[cell] = slices.DeleteFunc(transfers, func(t ownership.Transfer) bool { return t.Slots == 0 || t.From >= t.Until })
 	if len(r.transfers[cell]) == 0 {
 		delete(r.transfers, cell)
+		delete(r.homeLanes.lent, cell)
 	} else {
-		r.homeLanes.noteLent(cell)
+		r.homeLanes.noteLent(cell, r.transfers[cell])
 	}
 }
 
