@@ -150,6 +150,8 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Doubt](doubt.md) | Each kind of lack has its own figure, one function turns them into reasons, and answers carry those. |
 | [What was observed](observed.md) | Frames say what their leader measured: outages, shed and refused readings, and a silent home. Nothing is estimated. |
 | [Overload](overload.md) | Stations move no load without the coordinator. The admission control described there has been replaced. |
+| [Sending to the writer](routing.md) | The Go sender has a route for each writer. It saves bytes more than cores. A backlog was slow because pings waited for a round. |
+| [A hub's death](a-hubs-death.md) | A switch decoded twelve seconds again and again. It now decodes less, once, and a busy hub lends. |
 | [One quota](one-quota.md) | Why the pair collapsed under overload, and what now bounds every way in. |
 | [Many connections](many-connections.md) | Streams and MQTT have no goroutines: one poller reads them in passes, on several cores. |
 | [The Python sender](python-sender.md) | Small calls share requests, and DataFrames are encoded by columns. |

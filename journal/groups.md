@@ -82,7 +82,7 @@ These have 96 stations, 480,000 readings a second and 600 queries, likewise. Run
 
 No answer was wrong or incomplete, but **a hub's death can cost more than a station's.** All three hot shards were on one hub, with 445,000 readings a second, and it lent none, since it was within its limits.
 Its switch ended 0.2 s after the kill in the good run, and 0.9 s after it in a bad one, while the routers' queues grew and they shed.
-The likely cause, which no profile has confirmed, is that a switch sends the spare all open seconds. Lending what a hub has beyond its planned load would bound that, and has not been tried.
+The likely cause, which no profile has confirmed, is that a switch sends the spare all open seconds. [A later entry](a-hubs-death.md) has the cause, and what was done.
 
 ### On real processes
 
