@@ -5,8 +5,14 @@
 set -euo pipefail
 cache=$(realpath "$(dirname "$0")/.cache")
 name=$1 n=${1##*-} port=$PEER_PORT tasks=${PARALLELISM:-4}
+late=$(grep -c "^late_s=[1-9]" "$PEER_DIR/city.properties" || true)
 mkdir -p "$PEER_DIR/$name" && cd "$PEER_DIR/$name"
-java=("$JAVA_HOME/bin/java" -XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders
+collector=(-XX:+UseParallelGC) heap=(-Xms4g -Xmx4g -Xmn600m -XX:MaxTenuringThreshold=2) checkpoints="execution.checkpointing.interval: 10s"
+if ((late)); then # The state grows by 45 MB a second. G1 copies no large array, and frees one as soon as it is dead.
+	checkpoints='' heap=("-Xms${LATE_HEAP:-20g}" "-Xmx${LATE_HEAP:-20g}" -Xmn600m -XX:MaxTenuringThreshold=2)
+	[[ $name == taskmanager-* ]] && collector=(-XX:+UseG1GC -XX:G1HeapRegionSize=1m)
+fi
+java=("$JAVA_HOME/bin/java" "${collector[@]}" -XX:ParallelGCThreads=4 -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders
 	-XX:CICompilerCount=4 -XX:-UseDynamicNumberOfCompilerThreads -Dorg.slf4j.simpleLogger.showDateTime=true -Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS)
 
 if [[ $name == broker-* ]]; then
@@ -70,7 +76,7 @@ awk -F: 'NF { line[$1] = $0 } END { for (key in line) print line[key] }' >config
 	execution.buffer-timeout.interval: 20ms
 	state.backend.type: hashmap
 	execution.checkpointing.mode: EXACTLY_ONCE
-	execution.checkpointing.interval: 10s
+	$checkpoints
 	execution.checkpointing.dir: file://$PEER_DIR/checkpoints
 	heartbeat.interval: 250
 	heartbeat.timeout: 5000
@@ -85,5 +91,5 @@ if [[ $name == jobmanager ]]; then
 	exec "${java[@]}" -Xmx256m org.apache.flink.container.entrypoint.StandaloneApplicationClusterEntryPoint \
 		--configDir . --job-classname peer.Job "127.0.0.1:$port,127.0.0.1:$((port + 1)),127.0.0.1:$((port + 2))" "http://127.0.0.1:$((port + 7))"
 fi
-exec "${java[@]}" -Xms4g -Xmx4g -Xmn600m -XX:MaxTenuringThreshold=2 \
+exec "${java[@]}" "${heap[@]}" \
 	org.apache.flink.runtime.taskexecutor.TaskManagerRunner --configDir .

@@ -1,15 +1,19 @@
 #!/bin/bash
-# Grows a data centre from three machines to nine under load, and shrinks it to three, on 127.0.0.11 to 19.
+# Grows a data centre from three machines to nine under load, and shrinks it to three, in network namespaces of its own, which needs root.
 # Two of those that go have a coordinator and a merger, one has a gateway, and one is killed first. See journal/groups.md.
 # The argument is the gridline program. It prints each query's windows by status, and how many are missing.
-g=$(realpath "$1") dir=$(mktemp -d) h=127.0.0.
+[[ $2 == inside ]] || exec unshare --net --mount "$0" "$1" inside
+g=$(realpath "$1") dir=$(mktemp -d) h=10.9.0.
+mount -t tmpfs none /run && ip link set lo up && ip link add switch up type bridge && ip address add ${h}1/24 dev switch || exit
 cd "$dir" && mkdir store || exit
 declare -A pid
 trap 'kill "${pid[@]}" 2>/dev/null; wait; rm -rf "$dir"' EXIT
 echo '{"bbox": [5.0, 52.0, 5.1, 52.06], "shards": 27, "late_s": 30, "resend_horizon_s": 20}' >city.json
 three=${h}11,${h}12,${h}13 five=${h}11,${h}12,${h}13,${h}14,${h}15
 machine() {
-	setsid "$g" machine --city city.json --coordinators "$2" --host "$h$1" --machine-id "m$1" --dir "m$1" --stations "$1" --insecure-network \
+	ip netns add "m$1" && ip link add "m$1" up master switch type veth peer eth0 netns "m$1"
+	ip -n "m$1" address add "$h$1/24" dev eth0 && ip -n "m$1" link set eth0 up && ip -n "m$1" link set lo up
+	setsid ip netns exec "m$1" "$g" machine --city city.json --coordinators "$2" --host "$h$1" --machine-id "m$1" --dir "m$1" --stations "$1" --insecure-network \
 		--history-store "$dir/store" "${@:3}" >"m$1.log" 2>&1 &
 	pid[$1]=$!
 }
@@ -38,7 +42,7 @@ step coordinators add coordinator-3=${h}14 coordinator-4=${h}15
 await 9
 pkill -KILL -s "${pid[19]}"
 sleep 5
-step machine remove --lost $h{11,12,16,17,18,19}
+step machine remove --lost ${h}{11,12,16,17,18,19}
 await 3
 sleep 10
 for n in 11 12 16 17 18; do kill -0 "${pid[$n]}" 2>/dev/null && echo "machine $n still runs"; done

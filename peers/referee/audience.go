@@ -15,7 +15,7 @@ import (
 // An answer is what the job said about one window.
 type answer struct {
 	came   bool
-	wait   time.Duration // from the window's end
+	took   time.Duration // from the window's end, or from the end of its query's wait
 	count  uint64
 	speeds [4]reading.Speed
 }
@@ -40,7 +40,7 @@ func newAudience(w *workload) *audience {
 }
 
 func (a *audience) due(offset, query int) bool {
-	return 0 < offset && offset <= a.Seconds && (int(a.start())+offset)%a.queries[query].Refresh == 0
+	return 0 < offset && offset+a.wait(query) <= a.Seconds && (int(a.start())+offset)%a.queries[query].Refresh == 0
 }
 
 // prompt reports whether the job is answering, and has caught up.
@@ -82,13 +82,13 @@ func (a *audience) listen(ctx context.Context, brokers kgo.Opt) error {
 
 func (a *audience) take(record []byte) {
 	query, end := int(binary.LittleEndian.Uint32(record)), reading.Second(binary.LittleEndian.Uint32(record[4:]))
-	got := answer{came: true, wait: time.Since(instant(end)), count: binary.LittleEndian.Uint64(record[8:])}
+	got := answer{came: true, took: time.Since(instant(end + reading.Second(a.wait(query)))), count: binary.LittleEndian.Uint64(record[8:])}
 	for i := range got.speeds {
 		got.speeds[i] = reading.Speed(binary.LittleEndian.Uint16(record[16+2*i:]))
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.lastWait = got.wait
+	a.lastWait = got.took
 	offset := int(end - a.start())
 	if !a.due(offset, query) {
 		return

@@ -24,13 +24,16 @@ var codecs = map[string]kgo.CompressionCodec{"none": kgo.NoCompression(), "lz4":
 // feeds are the stations' producers.
 type feeds struct {
 	*workload
+	depot            *depot
 	offered, unsaved atomic.Int64 // readings, with their repeats
 
 	mu   sync.Mutex
 	acks latency.Histogram
 }
 
-func newFeeds(w *workload) *feeds { return &feeds{workload: w, acks: latency.Histogram{}} }
+func newFeeds(w *workload) *feeds {
+	return &feeds{workload: w, depot: &depot{workload: w, queued: map[sending]*queue{}}, acks: latency.Histogram{}}
+}
 
 // send plays one station's traffic in real time until ctx ends. It never waits for Kafka.
 func (f *feeds) send(ctx context.Context, brokers kgo.Opt, station int) error {
@@ -42,6 +45,9 @@ func (f *feeds) send(ctx context.Context, brokers kgo.Opt, station int) error {
 		return err
 	}
 	defer client.Close()
+	if f.Depot {
+		return f.sendLate(ctx, client, station)
+	}
 
 	// The stations take turns, such that each sends the last readings of a second well within its grace.
 	made := reading.SecondOf(time.Now().UnixMilli())
@@ -60,7 +66,11 @@ func (f *feeds) send(ctx context.Context, brokers kgo.Opt, station int) error {
 			return heard
 		})
 		record := &kgo.Record{Partition: int32(station % f.Partitions), Value: encode(station, at, period, due)}
-		acknowledged := f.note(at, due)
+		byTicksWaited := make([]int, f.SendMS/tickMS)
+		for _, r := range due {
+			byTicksWaited[(at-1-r.Time-int64(r.Delay))/tickMS]++
+		}
+		acknowledged := f.note(at, byTicksWaited)
 		if !load.SleepUntil(ctx, time.UnixMilli(at)) {
 			return ctx.Err()
 		}
@@ -104,10 +114,10 @@ func encode(station int, at, period int64, readings []traffic.Reception) []byte 
 }
 
 // note counts a record's readings as unsaved, and returns what to do when Kafka answers.
-func (f *feeds) note(at int64, readings []traffic.Reception) func(*kgo.Record, error) {
-	count, byTicksWaited := int64(len(readings)), make([]int, f.SendMS/tickMS)
-	for _, r := range readings {
-		byTicksWaited[(at-1-r.Time-int64(r.Delay))/tickMS]++
+func (f *feeds) note(at int64, byTicksWaited []int) func(*kgo.Record, error) {
+	var count int64
+	for _, n := range byTicksWaited {
+		count += int64(n)
 	}
 	f.offered.Add(count)
 	f.unsaved.Add(count)

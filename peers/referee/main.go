@@ -35,6 +35,8 @@ const (
 // Options describe a run.
 type Options struct {
 	Stations int            `json:"stations" default:"400" help:"Number of stations, each with 5,000 readings a second and a Kafka producer."`
+	Depot    bool           `json:"depot,omitempty" help:"Send the late and repeated readings of depot, from its twelve stations, and have some queries wait."`
+	Rate     int            `json:"rate,omitempty" help:"Readings a second, in place of the usual."`
 	Queries  int            `json:"queries" default:"5000" help:"Number of standing queries."`
 	Seed     uint64         `json:"seed" default:"1" help:"Seed of the city, the traffic and the queries."`
 	OriginMS int64          `json:"origin_ms" help:"Send the readings that a benchmark with this start_ms sent."`
@@ -116,6 +118,9 @@ func race(ctx context.Context, w *workload, dir string) (*Report, *audience, err
 	slow.Stop()
 	start := reading.SecondOf(time.Now().UnixMilli()) + 3
 	w.begins.Store(int64(start))
+	if w.Depot {
+		beside.Go(func() { sent.depot.make(ctx) })
+	}
 	for name, second := range w.Kill {
 		// As in Gridline's benchmark, the seed picks the moment within the second.
 		beside.Go(func() {

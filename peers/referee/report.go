@@ -75,7 +75,7 @@ func (r *Report) judge(ctx context.Context, a *audience) {
 		waits := latency.Histogram{}
 		for query, got := range a.answers[offset] {
 			if got.came {
-				waits.Add(got.wait, 1)
+				waits.Add(got.took, 1)
 			} else if a.due(offset, query) {
 				waits.AddEndless(1)
 			}
@@ -93,6 +93,9 @@ func (r *Report) judge(ctx context.Context, a *audience) {
 		Second: func(second int64, take func([]client.Reading, audit.CountedFrom)) {
 			take(a.model.Readings(make([]reading.Reading, 0, a.rate+a.rate/8), a.played(reading.Second(second)), 0), audit.CountedFrom{})
 		},
+	}
+	if a.Depot {
+		truth.Second = a.lateTruth()
 	}
 	for _, m := range audit.Measure(ctx, a.sample(), truth) {
 		r.Checked++
@@ -115,6 +118,7 @@ func (a *audience) sample() (claims []audit.Claim) {
 				continue
 			}
 			said := api.Answer{Status: api.Empty, EndMS: (a.start() + reading.Second(offset)).Millis(), Count: got.count}
+			said.CutoffMS = said.EndMS + graceMS + 1000*int64(a.wait(query))
 			for i, quantile := range a.queries[query].Quantiles {
 				if got.count > 0 {
 					said.Status, said.Values = api.OK, append(said.Values, api.Value{Quantile: quantile, SpeedMPS: got.speeds[i].MPS()})

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/lab/bench"
+	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -24,23 +27,35 @@ type workload struct {
 	rate    int
 	begins  atomic.Int64 // the run's first second, or 0 until that is known
 	model   *traffic.Model
-	grid    grid.Grid // of the job's index, which need not be the city's
+	lateS   int
+	source  func() load.Source // of depot, in the seconds that are played
+	grid    grid.Grid          // of the job's index, which need not be the city's
 	queries []traffic.Query
 	audited []*audit.Query
 }
 
 func newWorkload(o *Options) (*workload, error) {
-	c, err := city.New(traffic.NewCity(o.Stations, o.Seed))
+	p, _ := bench.Named("city")
+	p.Stations, p.Rate = o.Stations, 5000*o.Stations
+	if o.Depot {
+		p, _ = bench.Named("depot")
+		o.Stations = p.Stations
+	}
+	p.Seed, p.Seconds, p.Rate = o.Seed, o.Seconds, cmp.Or(o.Rate, p.Rate)
+	file := traffic.NewCityOf(cmp.Or(p.Gathered, p.Stations), p.Stations, o.Seed)
+	file.LateS = p.LateS
+	c, err := city.New(file)
 	if err != nil {
 		return nil, err
 	}
-	w := &workload{Options: o, rate: 5000 * o.Stations}
-	w.model = traffic.New(c, w.rate, o.Seed)
+	model, query, source := p.Workload(c)
+	w := &workload{Options: o, rate: p.Rate, lateS: p.LateS, model: model}
+	w.source = func() load.Source { return source(reading.SecondOf(o.OriginMS)) }
 	if w.grid, err = grid.New(c.Grid.Box, o.CellM); err != nil {
 		return nil, err
 	}
 	for n := range o.Queries {
-		q := w.model.Query(n, traffic.Mix{})
+		q := query(n)
 		audited, err := audit.NewQuery(q.Request(), api.Registered{ID: q.ID})
 		if err != nil {
 			return nil, err
@@ -51,6 +66,9 @@ func newWorkload(o *Options) (*workload, error) {
 }
 
 func (w *workload) start() reading.Second { return reading.Second(w.begins.Load()) }
+
+// wait returns for how many seconds a query waits for late readings.
+func (w *workload) wait(query int) int { return max(0, w.queries[query].GraceMS-graceMS) / 1000 }
 
 // played returns the model's second whose readings are sent in a second of the run.
 func (w *workload) played(second reading.Second) reading.Second {
@@ -77,8 +95,8 @@ func (w *workload) write(dir string) (err error) {
 	cutting.Wait()
 	table("city.properties", func(out *bufio.Writer) {
 		g := &w.grid
-		fmt.Fprintf(out, "west=%d\nsouth=%d\nwidth=%d\nheight=%d\ncolumns=%d\nrows=%d\nspeeds=%d\nlevels=%s\nstations=%d\npartitions=%d\n",
-			g.Box.Min.X, g.Box.Min.Y, g.Width, g.Height, g.Cols, g.Rows, speeds, commas(w.Levels), w.Stations, w.Partitions)
+		fmt.Fprintf(out, "west=%d\nsouth=%d\nwidth=%d\nheight=%d\ncolumns=%d\nrows=%d\nspeeds=%d\nlevels=%s\nstations=%d\npartitions=%d\nlate_s=%d\n",
+			g.Box.Min.X, g.Box.Min.Y, g.Width, g.Height, g.Cols, g.Rows, speeds, commas(w.Levels), w.Stations, w.Partitions, w.lateS)
 	})
 	table("loads.tsv", func(out *bufio.Writer) {
 		for cell, n := range loads {
@@ -87,7 +105,7 @@ func (w *workload) write(dir string) (err error) {
 	})
 	table("queries.tsv", func(out *bufio.Writer) {
 		for i, q := range w.queries {
-			fmt.Fprintf(out, "%d\t%d\t%d\t%v\t[%s]\n", i, q.Window, q.Refresh, q.Epsilon, commas(q.Quantiles))
+			fmt.Fprintf(out, "%d\t%d\t%d\t%v\t[%s]\t%d\n", i, q.Window, q.Refresh, q.Epsilon, commas(q.Quantiles), w.wait(i))
 		}
 	})
 	table("tiles.tsv", func(out *bufio.Writer) {

@@ -2,8 +2,6 @@ package peer;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * Counts by speed. They subtract, which no library sketch does. A pane is such counts, made as
@@ -13,18 +11,13 @@ final class Counts {
   /** From this many readings on, adding a tile's counts is faster than counting its speeds again. */
   private static final int SHARED_FROM = 1000;
 
+  /** The last is for readings that are to be left out: see {@link Run#olderThan}. It is 0 between calls. */
   private final int[] counts;
   private long total;
-  /** The second's tiles that some query has counted already. */
-  private final Map<Long, int[]> tiles = new HashMap<>();
   private ByteBuffer pane;
 
   Counts(int speeds) {
-    counts = new int[speeds];
-  }
-
-  void forgetTiles() {
-    tiles.clear();
+    counts = new int[speeds + 1];
   }
 
   void clear() {
@@ -32,23 +25,51 @@ final class Counts {
     total = 0;
   }
 
-  void add(char[] speeds, int from, int to) {
-    count(counts, speeds, from, to);
-    total += to - from;
+  /** Adds the readings of a run that are in a query's part with a sign of 1, and takes them away with -1. */
+  void add(Part part, Run run, Border border, int sign) {
+    int[] tiles = part.tiles();
+    for (int i = 0, to = 0; i < tiles.length && to < run.size; i += 2) {
+      int from = run.startOf(tiles[i], to);
+      to = run.startOf(tiles[i + 1], from);
+      if (run.tiles == null || to - from < SHARED_FROM) {
+        count(counts, run.speeds, from, to, sign);
+        total += sign * (to - from);
+      } else {
+        addTile(run, from, to, sign);
+      }
+    }
+    int found = border.select(part, run);
+    count(counts, border.inside, 0, found, sign);
+    total += sign * found - counts[counts.length - 1];
+    counts[counts.length - 1] = 0;
   }
 
-  /** Like add, for a range of the second's speeds that other queries will want too. */
-  void addTile(char[] speeds, int from, int to) {
-    if (to - from < SHARED_FROM) {
-      add(speeds, from, to);
-      return;
-    }
+  /** Adds a range of a run's speeds that other queries will want too. */
+  private void addTile(Run run, int from, int to, int sign) {
     long key = ((long) from << 32 | to) * 0x9e3779b97f4a7c15L;
-    int[] tile = tiles.computeIfAbsent(key, k -> trimmed(count(new int[counts.length], speeds, from, to)));
-    for (int speed = 0; speed < tile.length; speed++) {
-      counts[speed] += tile[speed];
+    Tile tile = run.tiles.computeIfAbsent(key, k -> Tile.of(count(new int[counts.length], run.speeds, from, to, 1), to - from));
+    int[] some = tile.counts;
+    if (sign > 0) {
+      for (int speed = 0; speed < some.length; speed++) {
+        counts[speed] += some[speed];
+      }
+    } else {
+      for (int speed = 0; speed < some.length; speed++) {
+        counts[speed] -= some[speed];
+      }
     }
-    total += to - from;
+    total += sign * tile.total;
+  }
+
+  /** A tile's counts, up to its highest speed. */
+  record Tile(int[] counts, int total) {
+    static Tile of(int[] counts, int readings) {
+      int end = counts.length - 1;
+      while (end > 0 && counts[end - 1] == 0) {
+        end--;
+      }
+      return new Tile(Arrays.copyOf(counts, end), readings - counts[counts.length - 1]);
+    }
   }
 
   /**
@@ -112,18 +133,10 @@ final class Counts {
     }
   }
 
-  private static int[] count(int[] counts, char[] speeds, int from, int to) {
+  private static int[] count(int[] counts, char[] speeds, int from, int to, int sign) {
     for (int i = from; i < to; i++) {
-      counts[speeds[i]]++;
+      counts[speeds[i]] += sign;
     }
     return counts;
-  }
-
-  private static int[] trimmed(int[] counts) {
-    int end = counts.length;
-    while (counts[end - 1] == 0) {
-      end--;
-    }
-    return Arrays.copyOf(counts, end);
   }
 }

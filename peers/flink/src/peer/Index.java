@@ -14,9 +14,9 @@ import java.util.stream.Stream;
 
 /** The grid, the queries and their cells, as the referee wrote them. All tasks share one copy. */
 final class Index {
-  record Query(int id, int window, int refresh, double epsilon, double[] quantiles, List<long[]> tiles, List<long[]> terms) {}
+  record Query(int id, int window, int refresh, int waits, double epsilon, double[] quantiles, List<long[]> tiles, List<long[]> terms) {}
 
-  final int west, south, width, height, speeds, topLevel, stations, partitions;
+  final int west, south, width, height, speeds, topLevel, stations, partitions, lateS;
   /** Above every cell's number, and a whole number of the largest tiles. */
   final int cells;
   final List<Query> queries = new ArrayList<>();
@@ -44,6 +44,7 @@ final class Index {
     height = number(city, "height");
     speeds = number(city, "speeds");
     stations = number(city, "stations");
+    lateS = number(city, "late_s");
     partitions = number(city, "partitions");
     topLevel = Integer.parseInt(city.getProperty("levels").replaceAll(".*,", ""));
     int last = morton(number(city, "columns") - 1, number(city, "rows") - 1);
@@ -52,7 +53,7 @@ final class Index {
     rows("loads.tsv", f -> loads[Integer.parseInt(f[0])] = Long.parseLong(f[1]));
     rows("queries.tsv", f -> {
       double[] quantiles = Arrays.stream(f[4].replaceAll("[\\[\\]]", "").split(",")).mapToDouble(Double::parseDouble).toArray();
-      queries.add(new Query(queries.size(), Integer.parseInt(f[1]), Integer.parseInt(f[2]), Double.parseDouble(f[3]),
+      queries.add(new Query(queries.size(), Integer.parseInt(f[1]), Integer.parseInt(f[2]), Integer.parseInt(f[5]), Double.parseDouble(f[3]),
           quantiles, new ArrayList<>(), new ArrayList<>()));
     });
     rows("tiles.tsv", f -> queries.get(Integer.parseInt(f[0])).tiles.add(rest(f)));
@@ -71,6 +72,11 @@ final class Index {
       }
     }
     return work;
+  }
+
+  /** Returns the readings of some cells in a typical second. */
+  long load(int first, int end) {
+    return Arrays.stream(loads, first, end).sum();
   }
 
   /** Cuts the cells into ranges of whole tiles with about equal work, and returns the territory of each cell. */

@@ -20,6 +20,8 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
  *
  * <pre>Kafka -> Feed -(by territory)-> Panes -(by query)-> Windows -> Kafka</pre>
  *
+ * <p>With late readings the three steps are LateFeed, LateWindows and LateAnswers.
+ *
  * <p>Records are (key, second, bytes) and hold a whole batch of readings or a whole pane, so Flink's
  * cost for each record hardly matters. State is exactly-once. Answers are written at least once, because
  * a transactional sink would hold each one back until the next checkpoint.
@@ -43,12 +45,13 @@ public final class Job {
 
     TypeInformation<Tuple3<Integer, Long, byte[]>> keyed = Types.TUPLE(Types.INT, Types.LONG, BYTES);
     StreamExecutionEnvironment env = StreamExecutionEnvironment.getExecutionEnvironment();
+    boolean late = Index.get().lateS > 0;
     env.fromSource(readings, WatermarkStrategy.forGenerator(context -> new Seals()), "readings")
-        .flatMap(new Feed(), keyed)
+        .flatMap(late ? new LateFeed() : new Feed(), keyed)
         .partitionCustom((Partitioner<Integer>) (territory, tasks) -> territory, record -> record.f0)
-        .transform("panes", keyed, new Panes())
+        .transform("panes", keyed, late ? new LateWindows() : new Panes())
         .keyBy(record -> record.f0, Types.INT)
-        .transform("windows", BYTES, new Windows())
+        .transform("windows", BYTES, late ? new LateAnswers() : new Windows())
         .sinkTo(answers);
     awaitTaskManagers(args[1]);
     env.execute("percentiles");

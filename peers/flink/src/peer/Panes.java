@@ -1,9 +1,8 @@
 package peer;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.TreeMap;
 import org.apache.flink.api.common.state.ListState;
@@ -25,25 +24,15 @@ import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 final class Panes extends AbstractStreamOperator<Tuple3<Integer, Long, byte[]>>
     implements OneInputStreamOperator<Tuple3<Integer, Long, byte[]>, Tuple3<Integer, Long, byte[]>> {
 
-  /** A query's tiles as (first cell, end cell), and its terms as (cell, low, high, a, b, c, sign), one after another. */
-  private record Part(Index.Query query, int[] tiles, long[] terms) {
-    long firstCell() {
-      return terms.length > 0 ? terms[0] : tiles[0];
-    }
-  }
-
-  private static final int TERM = 7;
-
   private transient Counts counts;
   private transient List<Part> parts;
-  private transient int height;
+  private transient Border border;
   private transient TreeMap<Long, Readings> open;
   private transient ArrayDeque<Readings> spare;
   private transient ListState<Tuple2<Long, byte[]>> saved;
 
-  // The sealed second's readings in order of cell, and room to clip them.
-  private transient int[] starts, windings;
-  private transient char[] xs, ys, speeds, inside;
+  /** The sealed second's readings. */
+  private transient Run sorted;
 
   @Override
   public void initializeState(StateInitializationContext context) throws Exception {
@@ -61,22 +50,11 @@ final class Panes extends AbstractStreamOperator<Tuple3<Integer, Long, byte[]>>
   @Override
   public void open() {
     Index index = Index.get();
-    int mine = getRuntimeContext().getTaskInfo().getIndexOfThisSubtask();
-    byte[] territoryOf = index.territories(getRuntimeContext().getTaskInfo().getNumberOfParallelSubtasks());
-    parts = new ArrayList<>();
-    for (Index.Query q : index.queries) {
-      int[] tiles = q.tiles().stream().map(t -> new int[] {(int) t[1] << 2 * t[0], (int) (t[1] + 1) << 2 * t[0]})
-          .filter(t -> territoryOf[t[0]] == mine).flatMapToInt(Arrays::stream).toArray();
-      long[] terms = q.terms().stream().filter(t -> territoryOf[(int) t[0]] == mine).flatMapToLong(Arrays::stream).toArray();
-      if (tiles.length + terms.length > 0) {
-        parts.add(new Part(q, tiles, terms));
-      }
-    }
-    parts.sort(Comparator.comparingLong(Part::firstCell)); // neighbours find their cells in cache
+    parts = Part.of(index, getRuntimeContext().getTaskInfo());
     counts = new Counts(index.speeds);
-    height = index.height;
-    starts = new int[index.cells + 2];
-    speeds = new char[0];
+    border = new Border(index.height);
+    sorted = new Run(0, false);
+    sorted.starts = new int[index.cells + 2];
   }
 
   @Override
@@ -93,9 +71,9 @@ final class Panes extends AbstractStreamOperator<Tuple3<Integer, Long, byte[]>>
     while (!open.isEmpty() && open.firstKey() <= seal.getTimestamp()) {
       var second = open.pollFirstEntry();
       sort(second.getValue());
-      counts.forgetTiles();
+      sorted.tiles = new HashMap<>();
       for (Part part : parts) {
-        output.collect(new StreamRecord<>(Tuple3.of(part.query.id(), second.getKey(), pane(part))));
+        output.collect(new StreamRecord<>(Tuple3.of(part.query().id(), second.getKey(), pane(part))));
       }
       super.processWatermark(new Watermark(second.getKey()));
       if (spare.size() < 2) {
@@ -106,14 +84,13 @@ final class Panes extends AbstractStreamOperator<Tuple3<Integer, Long, byte[]>>
   }
 
   private void sort(Readings readings) {
-    if (speeds.length <= readings.size) {
-      int room = readings.size + readings.size / 4 + 1;
-      xs = new char[room];
-      ys = new char[room];
-      speeds = new char[room];
-      inside = new char[room];
-      windings = new int[room];
+    int[] starts = sorted.starts;
+    if (sorted.speeds.length < readings.size) {
+      sorted = new Run(readings.size + readings.size / 4, false);
+      sorted.starts = starts;
     }
+    sorted.size = readings.size;
+    char[] xs = sorted.xs, ys = sorted.ys, speeds = sorted.speeds;
     Arrays.fill(starts, 0);
     for (int i = 0; i < readings.size; i++) {
       starts[Readings.cell(readings.places[i]) + 2]++;
@@ -132,47 +109,7 @@ final class Panes extends AbstractStreamOperator<Tuple3<Integer, Long, byte[]>>
 
   private byte[] pane(Part part) {
     counts.clear();
-    for (int i = 0; i < part.tiles.length; i += 2) {
-      counts.addTile(speeds, starts[part.tiles[i]], starts[part.tiles[i + 1]]);
-    }
-    long[] terms = part.terms;
-    int found = 0;
-    for (int first = 0, end = 0; first < terms.length; first = end) {
-      int cell = (int) terms[first], from = starts[cell], to = starts[cell + 1];
-      while (end < terms.length && terms[end] == cell) {
-        end += TERM;
-      }
-      boolean halfPlane = end - first == TERM && terms[first + 1] == 0 && terms[first + 2] == height;
-      found = halfPlane ? clip(terms, first, from, to, found) : wind(terms, first, end, from, to, found);
-    }
-    counts.add(inside, 0, found);
-    return counts.pane(part.query.epsilon());
-  }
-
-  /** Appends the speeds on one side of a line to inside. Like wind, it has no branch to mispredict. */
-  private int clip(long[] terms, int term, int from, int to, int found) {
-    long a = terms[term + 3], b = terms[term + 4], c = terms[term + 5];
-    for (int i = from; i < to; i++) {
-      inside[found] = speeds[i];
-      found += (int) (~(a * xs[i] + b * ys[i] + c) >>> 63);
-    }
-    return found;
-  }
-
-  private int wind(long[] terms, int first, int end, int from, int to, int found) {
-    Arrays.fill(windings, 0, to - from, 0);
-    for (int term = first; term < end; term += TERM) {
-      long low = terms[term + 1], top = terms[term + 2] - 1, a = terms[term + 3], b = terms[term + 4], c = terms[term + 5];
-      int sign = (int) terms[term + 6];
-      for (int i = from; i < to; i++) {
-        long y = ys[i];
-        windings[i - from] += sign & (int) (~(a * xs[i] + b * y + c | y - low | top - y) >> 63);
-      }
-    }
-    for (int i = from; i < to; i++) {
-      inside[found] = speeds[i];
-      found += windings[i - from] & 1;
-    }
-    return found;
+    counts.add(part, sorted, border, 1);
+    return counts.pane(part.query().epsilon());
   }
 }

@@ -3,6 +3,8 @@ package peer;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
+import org.apache.flink.api.common.TaskInfo;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.typeinfo.Types;
@@ -24,7 +26,7 @@ import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 final class Windows extends AbstractStreamOperator<byte[]> implements OneInputStreamOperator<Tuple3<Integer, Long, byte[]>, byte[]> {
   private record Window(Index.Query query, Counts sum) {}
 
-  private static final int ANSWER = 24;
+  static final int ANSWER = 24;
 
   private final ListStateDescriptor<byte[]> panes = new ListStateDescriptor<>("panes", Job.BYTES);
   private transient List<Window> mine;
@@ -45,11 +47,7 @@ final class Windows extends AbstractStreamOperator<byte[]> implements OneInputSt
 
   @Override
   public void open() throws Exception {
-    var task = getRuntimeContext().getTaskInfo();
-    mine = Index.get().queries.stream()
-        .filter(q -> task.getIndexOfThisSubtask()
-            == KeyGroupRangeAssignment.assignKeyToParallelOperator(q.id(), task.getMaxNumberOfParallelSubtasks(), task.getNumberOfParallelSubtasks()))
-        .map(q -> new Window(q, new Counts(Index.get().speeds))).toList();
+    mine = queriesOf(getRuntimeContext().getTaskInfo()).map(q -> new Window(q, new Counts(Index.get().speeds))).toList();
     for (Window w : mine) {
       for (int age = 0; newest > 0 && age < w.query.window(); age++) {
         add(w, newest - age, 1);
@@ -78,14 +76,23 @@ final class Windows extends AbstractStreamOperator<byte[]> implements OneInputSt
       add(w, second, 1);
       add(w, second - w.query.window(), -1).clear();
       if ((second + 1) % w.query.refresh() == 0) {
-        char[] speeds = new char[4];
-        answers.putInt(w.query.id()).putInt((int) second + 1).putLong(w.sum.answer(w.query.quantiles(), speeds));
-        for (char speed : speeds) {
-          answers.putChar(speed);
-        }
+        putAnswer(answers, w.query, second + 1, w.sum);
       }
     }
     output.collect(new StreamRecord<>(Arrays.copyOf(answers.array(), answers.position())));
+  }
+
+  static Stream<Index.Query> queriesOf(TaskInfo task) {
+    return Index.get().queries.stream().filter(q -> task.getIndexOfThisSubtask()
+        == KeyGroupRangeAssignment.assignKeyToParallelOperator(q.id(), task.getMaxNumberOfParallelSubtasks(), task.getNumberOfParallelSubtasks()));
+  }
+
+  static void putAnswer(ByteBuffer answers, Index.Query query, long end, Counts window) {
+    char[] speeds = new char[4];
+    answers.putInt(query.id()).putInt((int) end).putLong(window.answer(query.quantiles(), speeds));
+    for (char speed : speeds) {
+      answers.putChar(speed);
+    }
   }
 
   /** Adds one second's panes to a window's sum or takes them away, and returns them. */
