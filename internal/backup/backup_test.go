@@ -54,7 +54,7 @@ func TestASubjectChangesOnlyWithWhatIsCounted(t *testing.T) {
 			t.Errorf("with %s it is %s", new, got)
 		}
 	}
-	for _, field := range []string{`"width_m":31`, `"epsilon":0`, `"min_speed_mps":1`, `"heading_deg":[0,9]`, `"direction":"along"`, `"classes":["bus"]`, `"weight":"distance"`} {
+	for _, field := range []string{`"width_m":31`, `"epsilon":0`, `"min_speed_mps":1`, `"heading_deg":[0,9]`, `"direction":"along"`, `"classes":["bus"]`, `"tags":["550"]`, `"weight":"distance"`} {
 		if subject(`"epsilon":0.01`, `"epsilon":0.01,`+field) == stored {
 			t.Errorf("%s does not change it", field)
 		}

@@ -38,6 +38,18 @@ func TestNoAnswerTellsApartNumbersOfReadingsThatAreBelowItsLeastCount(t *testing
 	}
 }
 
+func TestAFloorHidesWhetherAnyReadingsLackTheTagOfAQueryThatIsWithheld(t *testing.T) {
+	tags, _ := reading.TagsOf("550")
+	q := newQuery(view.Query{Spec: view.Spec{Window: 60, MinCount: 30, Floored: true, Filter: reading.Filter{Tags: tags}}}, schedule.Schedule{})
+	for _, untagged := range []uint64{0, 1, 900} {
+		e := Event{Query: &q, Answer: answer.Answer{Status: answer.Withheld, Observed: 1, Unjudged: reading.Unjudged{Class: untagged}}}
+		var a api.Answer
+		if e.DescribeLacks(&a); a.WithoutTag != api.NotKnown || a.WithoutClass != 0 {
+			t.Errorf("%d give %+v", untagged, a)
+		}
+	}
+}
+
 func TestBinsThatDoNotKnowHideNoDoubtAndMakeNoneWhereThereAreReadings(t *testing.T) {
 	for _, c := range []struct {
 		count, headless uint64

@@ -25,6 +25,7 @@ func (s *Segments) compile(g *grid.Grid, q *view.Query) (queries []*pane.Query, 
 		own.Area = nil
 		for _, cell := range reach.Cells(segment) {
 			b := g.Bounds(cell)
+			b.Max = grid.Point{X: max(b.Max.X, b.Min.X+1), Y: max(b.Max.Y, b.Min.Y+1)} // The city's last cells may have no width.
 			own.Area, needed[cell] = append(own.Area, [][]grid.Point{{b.Min, {X: b.Max.X, Y: b.Min.Y}, b.Max, {X: b.Min.X, Y: b.Max.Y}, b.Min}}), true
 		}
 		queries = append(queries, pane.Compile(g, &own, nil))

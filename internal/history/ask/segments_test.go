@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/history/networkfiles"
 	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -144,5 +145,19 @@ func TestAQuestionGivesEachChosenSegmentItsReadingsAndOnlyTheNearOnesLackAny(t *
 	}
 	if len(answers) != 12 || counted == 0 || !slices.Equal(lacking, []int{1, 2, 4, 5}) { // The first hour's late readings arrived in the second.
 		t.Errorf("of %d answers with %d readings, %v are incomplete", len(answers), counted, lacking)
+	}
+}
+
+func TestASegmentOutsideTheCityHasAnEmptyAnswer(t *testing.T) {
+	w := newNetworkWorld(t)
+	far := api.Street{ID: "far", Geometry: api.StreetLine{Coordinates: streets.Line{{50, 50}, {50, 50.01}}}, Properties: api.StreetProperties{Kind: "minor"}}
+	m, _, err := roads.NewMap(append(w.Streets(), far), w.Options())
+	w.must(err)
+	outside := roads.Segment(m.Segments() - 1)
+	for _, chosen := range [][]roads.Segment{{outside}, {0, outside}} {
+		answers, err := w.Answer(t.Context(), Question{Query: networkQuery(), Period: w.period(0, past.Hour, api.HistoryRequest{}), Segments: &Segments{m, chosen}}, func(float64) {})
+		if w.must(err); len(answers) != len(chosen) || answers[len(chosen)-1].Status != answer.Empty {
+			t.Errorf("%+v", answers)
+		}
 	}
 }
