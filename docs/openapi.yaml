@@ -11247,15 +11247,15 @@ paths:
             pattern: ^[^\x00-\x1f\x7f-\x9f]+$
             patternDescription: free of control characters
             type: string
-        - description: Their ids in the order of travel, with commas between them. Give these, or an origin and a destination.
+        - description: Their ids in the order of travel, with commas between them. The URL and the headers must fit in 16 KiB together. Give these, or an origin and a destination.
           explode: false
           in: query
           name: segments
           schema:
-            description: Their ids in the order of travel, with commas between them. Give these, or an origin and a destination.
+            description: Their ids in the order of travel, with commas between them. The URL and the headers must fit in 16 KiB together. Give these, or an origin and a destination.
             items:
               type: string
-            maxItems: 2000
+            maxItems: 400
             minItems: 1
             type:
               - array
@@ -11266,7 +11266,6 @@ paths:
           name: origin
           schema:
             description: A longitude and latitude such as 24.95,60.17; a junction such as Main Street & Quay; a street, for its nearest junction; or a segment's id.
-            maxLength: 700
             type: string
         - description: Places of that kind which it passes, in order.
           explode: true
@@ -11275,7 +11274,6 @@ paths:
           schema:
             description: Places of that kind which it passes, in order.
             items:
-              maxLength: 700
               type: string
             maxItems: 20
             type:
@@ -11287,7 +11285,6 @@ paths:
           name: destination
           schema:
             description: Like origin.
-            maxLength: 700
             type: string
         - explode: false
           in: query
@@ -11398,15 +11395,15 @@ paths:
             pattern: ^[^\x00-\x1f\x7f-\x9f]+$
             patternDescription: free of control characters
             type: string
-        - description: Their ids in the order of travel, with commas between them. Give these, or an origin and a destination.
+        - description: Their ids in the order of travel, with commas between them. The URL and the headers must fit in 16 KiB together. Give these, or an origin and a destination.
           explode: false
           in: query
           name: segments
           schema:
-            description: Their ids in the order of travel, with commas between them. Give these, or an origin and a destination.
+            description: Their ids in the order of travel, with commas between them. The URL and the headers must fit in 16 KiB together. Give these, or an origin and a destination.
             items:
               type: string
-            maxItems: 2000
+            maxItems: 400
             minItems: 1
             type:
               - array
@@ -11417,7 +11414,6 @@ paths:
           name: origin
           schema:
             description: A longitude and latitude such as 24.95,60.17; a junction such as Main Street & Quay; a street, for its nearest junction; or a segment's id.
-            maxLength: 700
             type: string
         - description: Places of that kind which it passes, in order.
           explode: true
@@ -11426,7 +11422,6 @@ paths:
           schema:
             description: Places of that kind which it passes, in order.
             items:
-              maxLength: 700
               type: string
             maxItems: 20
             type:
@@ -11438,7 +11433,6 @@ paths:
           name: destination
           schema:
             description: Like origin.
-            maxLength: 700
             type: string
       responses:
         "200":
@@ -11507,15 +11501,15 @@ paths:
             pattern: ^[^\x00-\x1f\x7f-\x9f]+$
             patternDescription: free of control characters
             type: string
-        - description: Their ids in the order of travel, with commas between them. Give these, or an origin and a destination.
+        - description: Their ids in the order of travel, with commas between them. The URL and the headers must fit in 16 KiB together. Give these, or an origin and a destination.
           explode: false
           in: query
           name: segments
           schema:
-            description: Their ids in the order of travel, with commas between them. Give these, or an origin and a destination.
+            description: Their ids in the order of travel, with commas between them. The URL and the headers must fit in 16 KiB together. Give these, or an origin and a destination.
             items:
               type: string
-            maxItems: 2000
+            maxItems: 400
             minItems: 1
             type:
               - array
@@ -11526,7 +11520,6 @@ paths:
           name: origin
           schema:
             description: A longitude and latitude such as 24.95,60.17; a junction such as Main Street & Quay; a street, for its nearest junction; or a segment's id.
-            maxLength: 700
             type: string
         - description: Places of that kind which it passes, in order.
           explode: true
@@ -11535,7 +11528,6 @@ paths:
           schema:
             description: Places of that kind which it passes, in order.
             items:
-              maxLength: 700
               type: string
             maxItems: 20
             type:
@@ -11547,7 +11539,6 @@ paths:
           name: destination
           schema:
             description: Like origin.
-            maxLength: 700
             type: string
         - explode: false
           in: query

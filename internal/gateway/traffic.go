@@ -76,7 +76,7 @@ func ReadRoute(route travel.Route, newest *Event, earlier []Event) []travel.Traf
 	for i, window := range slices.Concat([]Event{*newest}, earlier) {
 		for _, leg := range order {
 			t := &traffic[leg]
-			if i > 0 && t.State != travel.Measured {
+			if i > 0 && !route[leg].Roads.NeedsRecent(route[leg].Segment, t) {
 				continue
 			}
 			then := r.Read(&window, route[leg].Segment)

@@ -67,12 +67,16 @@ func segmentID(s int) string {
 
 // addNetwork registers a town and the query "roads", and waits until every gateway has its map.
 func (r *harness) addNetwork(streets int, change ...func(*api.Query)) api.Network {
+	return r.addNetworkOf(gridTown(streets), change...)
+}
+
+func (r *harness) addNetworkOf(m api.NetworkMap, change ...func(*api.Query)) api.Network {
 	q := someQuery()
 	q.Area, q.Network = api.Geometry{}, "town"
 	for _, f := range change {
 		f(&q)
 	}
-	n, err := r.client(0).PutNetwork(r.t.Context(), "town", gridTown(streets))
+	n, err := r.client(0).PutNetwork(r.t.Context(), "town", m)
 	r.must(err)
 	_, err = r.client(0).PutQuery(r.t.Context(), "roads", q)
 	r.must(err)

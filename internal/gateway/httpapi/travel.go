@@ -43,10 +43,10 @@ func (h *travelHandlers) register(rs *routes) {
 // RouteChoice is the part of a URL that names a route on a query's network.
 type RouteChoice struct {
 	Named
-	Segments    []string `query:"segments" minItems:"1" maxItems:"2000" doc:"Their ids in the order of travel, with commas between them. Give these, or an origin and a destination."`
-	Origin      string   `query:"origin" maxLength:"700" doc:"A longitude and latitude such as 24.95,60.17; a junction such as Main Street & Quay; a street, for its nearest junction; or a segment's id."`
-	Via         []string `query:"via,explode" maxItems:"20" maxLength:"700" doc:"Places of that kind which it passes, in order."`
-	Destination string   `query:"destination" maxLength:"700" doc:"Like origin."`
+	Segments    []string `query:"segments" minItems:"1" maxItems:"400" doc:"Their ids in the order of travel, with commas between them. The URL and the headers must fit in 16 KiB together. Give these, or an origin and a destination."`
+	Origin      string   `query:"origin" doc:"A longitude and latitude such as 24.95,60.17; a junction such as Main Street & Quay; a street, for its nearest junction; or a segment's id."`
+	Via         []string `query:"via,explode" maxItems:"20" doc:"Places of that kind which it passes, in order."`
+	Destination string   `query:"destination" doc:"Like origin."`
 }
 
 // Span is the part of a URL that chooses a period by the local clock.

@@ -65,14 +65,7 @@ func (r *harness) addMotorway() api.Network {
 			Type: "Feature", ID: fmt.Sprint("m", i), Geometry: api.StreetLine{Type: "LineString", Coordinates: line}, Properties: api.StreetProperties{Kind: "motorway", OneWay: true, LimitMPS: 25},
 		})
 	}
-	n, err := r.client(0).PutNetwork(r.t.Context(), "town", m)
-	r.must(err)
-	q := someQuery()
-	q.Area, q.Network = api.Geometry{}, "town"
-	_, err = r.client(0).PutQuery(r.t.Context(), "roads", q)
-	r.must(err)
-	r.awaitMap(n)
-	return n
+	return r.addNetworkOf(m)
 }
 
 // sendMotorway sends the windows up to an end, with the same mean and newest speed on each segment in all. A negative mean is an incomplete row.

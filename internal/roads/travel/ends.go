@@ -1,6 +1,7 @@
 package travel
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -31,6 +32,9 @@ const (
 // FindEnd reads "longitude,latitude", a segment's id, a street's name, or two names with "&" between them for their junction.
 // A segment stands for its start if the route begins there, and otherwise for its end.
 func FindEnd(m *roads.Map, text string, begins bool) (End, error) {
+	if len(text) > 2*roads.MaxNameBytes+len(" & ") {
+		return nil, errors.New("no street has so long a name")
+	}
 	if p, isPoint := pointOf(text); isPoint {
 		return endNear(m, p)
 	}

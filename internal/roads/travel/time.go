@@ -12,6 +12,8 @@ import (
 const (
 	// A slow segment that takes longer than blockedS is more likely closed than passable.
 	blockedS = 300
+	// A street's queue that has cleared matters if it adds clearedS to the estimate.
+	clearedS = 45
 	// Traffic that is no faster than creepMPS stands.
 	creepMPS = 0.5
 )
@@ -78,7 +80,11 @@ func (r Roads) whyNoTime(s roads.Segment, t *Traffic, afterJam bool) string {
 		return ""
 	case r.isImpassable(s, t.MeanMPS) && t.Evidence.Thin:
 		return api.TravelFewReadings
-	case r.isImpassable(s, t.MeanMPS) || t.standsNow():
+	case r.isImpassable(s, t.MeanMPS):
+		return api.TravelBlocked
+	case !r.NeedsRecent(s, t):
+		return ""
+	case t.standsNow():
 		return api.TravelBlocked
 	case r.isChanging(s, t):
 		return api.TravelChanging
@@ -90,15 +96,27 @@ func (r Roads) isImpassable(s roads.Segment, mps float64) bool {
 	return mps < api.JamShare*r.FreeFlowMPS(s) && r.LengthM(s) > blockedS*mps
 }
 
+// NeedsRecent reports whether a segment's earlier windows can matter, given its newest readings. They do only where traffic is slow, or has been.
+func (r Roads) NeedsRecent(s roads.Segment, t *Traffic) bool {
+	if t.State != Measured || len(t.Recent) == 0 {
+		return false
+	} else if r.isFreeway(s) {
+		return min(t.MeanMPS, t.Recent[0].MPS) < r.SlowMPS(s)
+	}
+	return t.Recent[0].MPS <= creepMPS || r.LengthM(s)/t.MeanMPS > r.LengthM(s)/r.FreeFlowMPS(s)+clearedS
+}
+
 // standsNow reports whether the newest readings have stood for longer than a signal's red. The window's mean shows that minutes later.
 func (t *Traffic) standsNow() bool {
-	const newS = 30
+	const longestSilenceS = 60 // Across a longer one, the readings may be of two reds.
+	lastAgeS := 0
 	for _, m := range t.Recent {
-		if m.MPS > creepMPS || t.Recent[0].AgeS > newS {
+		if m.MPS > creepMPS || m.AgeS-lastAgeS > longestSilenceS {
 			return false
 		} else if m.AgeS-t.Recent[0].AgeS >= answer.StopS {
 			return true
 		}
+		lastAgeS = m.AgeS
 	}
 	return false
 }
@@ -119,5 +137,5 @@ func (r Roads) isChanging(s roads.Segment, t *Traffic) bool {
 	if r.isFreeway(s) {
 		return max(byWindow, byRecent) > max(1.5*min(byWindow, byRecent), min(byWindow, byRecent)+15)
 	}
-	return byWindow > 3*byRecent && byWindow > r.LengthM(s)/r.FreeFlowMPS(s)+45
+	return byWindow > 3*byRecent && byWindow > r.LengthM(s)/r.FreeFlowMPS(s)+clearedS
 }
