@@ -21,7 +21,7 @@ Users think in names. A column needs a number, and two names with one number wou
 
 Only the last was built. Its price is the limit on names. Route ids such as `550`, `17289_700` and `IDFM:C01371` fit. `MTA NYCT_M15+` does not,
 so the GTFS bridge gives such an id 56 bits of a hash, and `add-routes` checks every id of the schedule for a second one with the same tag. Only an id that the schedule lacks could escape that.
-A file's long ids get no such form.
+A file's column of routes gets the same form.
 
 The first copy of a reading stands, as for its heading and class. To make the tag part of its identity would count one vehicle twice in every query without tags.
 

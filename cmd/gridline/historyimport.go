@@ -224,7 +224,7 @@ func (r *importReport) shortfall() error {
 		problems = append(problems, fmt.Sprintf("no row has a class, so the queries for one got nothing (%s): give --class, --classes or --columns class=NAME", some(r.LackClasses)))
 	}
 	if len(r.LackTags) > 0 {
-		problems = append(problems, fmt.Sprintf("no row has a tag, so the queries for one got nothing (%s): give --tag or --columns tag=NAME", some(r.LackTags)))
+		problems = append(problems, fmt.Sprintf("no row has a tag, so the queries for one got nothing (%s): give --tag, --columns tag=NAME or --columns route=NAME", some(r.LackTags)))
 	}
 	if first := r.FirstWrongUnit; r.WrongUnit > 0 {
 		problems = append(problems, fmt.Sprintf("%d rows were left out and lower observed, since their vehicles' speeds seem to be in another unit (one is at %s, at lon %.5f and lat %.5f): "+

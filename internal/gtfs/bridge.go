@@ -38,7 +38,7 @@ type Bridge struct {
 	Fleet string
 	// Class is that of all the feed's vehicles, since their reports state none.
 	Class reading.Class
-	// TagPrefix is for RouteTag, which gives each reading its tag.
+	// TagPrefix is for reading.RouteTag, which gives each reading its tag.
 	TagPrefix string
 	// A report that has no speed gets the mean speed in a straight line since the vehicle's last one.
 	// That means something else than a speedometer's, so a feed without any speeds needs DeriveSpeed.

@@ -211,7 +211,7 @@ func (b *Bridge) locate(header *realtime.FeedHeader, stated *realtime.VehiclePos
 		id = fmt.Sprintf("%s/%d/%d/%d", stated.Vehicle.GetLabel(), r.Time/1000, position.X, position.Y)
 	}
 	r.Vehicle, r.Position, r.Attributes = reading.VehicleID(b.Fleet+"/"+id), position, reading.AttributesOf(heading, b.Class)
-	r.id, r.Tag = id, RouteTag(b.TagPrefix, strings.TrimSpace(stated.Trip.GetRouteId()))
+	r.id, r.Tag = id, reading.RouteTag(b.TagPrefix, strings.TrimSpace(stated.Trip.GetRouteId()))
 	return r, ""
 }
 

@@ -24,6 +24,7 @@ type Format struct {
 	Class            string            // of the rows that have none
 	Classes          map[string]string // by the file's own name for each
 	Tag              string            // of the rows that have none
+	TagPrefix        string            // as for reading.RouteTag
 	ForReplay        bool              // read station and send_ms too
 
 	columns     map[field]string
@@ -46,13 +47,14 @@ const (
 	headingField
 	classField
 	tagField
-	dateField // if the time is only that of the day; it is never looked for unasked
+	routeField // a route_id of GTFS, in place of the tag; it is never looked for unasked
+	dateField  // if the time is only that of the day; it is never looked for unasked
 	stationField
 	sendField
 	fieldCount
 )
 
-var fieldNames = [fieldCount]string{"vehicle", "time", "lon", "lat", "speed", "heading", "class", "tag", "date", "station", "send_ms"}
+var fieldNames = [fieldCount]string{"vehicle", "time", "lon", "lat", "speed", "heading", "class", "tag", "route", "date", "station", "send_ms"}
 
 // usualNames are those that a field's column may have without being mapped, folded, and the best first.
 var usualNames = [fieldCount][]string{

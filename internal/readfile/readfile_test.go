@@ -278,4 +278,8 @@ func TestATagIsReadAsPeopleSaveIt(t *testing.T) {
 	if !slices.Equal(got, []string{"550", "550", "n5", "acme", "acme", "", "5.05"}) || err != nil || !strings.Contains(fmt.Sprint(report.Assumed), "12 characters") {
 		t.Errorf("got %q, with %+v and the error %v", got, report, err)
 	}
+	readings, _, err = read(t, write(t, text), Format{Columns: map[string]string{"route": "route_id"}, TagPrefix: "a:"})
+	if err != nil || readings[1].Tag.String() != "a:550" || readings[3].Tag != reading.NoTag || readings[5].Tag != reading.RouteTag("a:", "Main Street") {
+		t.Errorf("as routes they are %v, with the error %v", readings, err)
+	}
 }

@@ -141,16 +141,22 @@ func (p *parser) classOf(r *Row) reading.Class {
 }
 
 func (p *parser) tagOf() reading.Tag {
-	if p.names[tagField] == "" {
+	which := tagField
+	if p.names[routeField] != "" {
+		which = routeField
+	} else if p.names[tagField] == "" {
 		return p.tag
 	}
-	name := strings.TrimSpace(p.cells[tagField].String())
+	name := strings.TrimSpace(p.cells[which].String())
 	if isNull(name) {
 		return p.tag
 	}
 	// One empty cell makes pandas write a column of route numbers as floats. Three zeros may be a thousand.
 	if point := strings.IndexAny(name, ".,"); point > 0 && strings.Trim(name[:point], "0123456789") == "" && (name[point+1:] == "0" || name[point+1:] == "00") {
 		name = name[:point]
+	}
+	if which == routeField {
+		return reading.RouteTag(p.TagPrefix, name)
 	}
 	tag, err := reading.ParseTag(name)
 	if err != nil {

@@ -2,10 +2,12 @@ package reading
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"unique"
 )
@@ -49,6 +51,23 @@ func ParseTag[Text string | []byte](name Text) (Tag, error) {
 		tag = tag*tagBase + Tag(digit)
 	}
 	return tag, nil
+}
+
+// RouteTag returns the tag of a route's vehicles, which is its id in GTFS after a prefix. A report without a route has none.
+//
+// Many agencies' ids are too long for a tag, or have other characters. Those become a colon and eleven digits of a hash.
+// Two ids may then share a tag, as may two that differ only in case, so gtfs.GiveTags checks all ids of a schedule. Tags are stored, so this never changes.
+func RouteTag(prefix, id string) Tag {
+	if id == "" {
+		return NoTag
+	}
+	tag, err := ParseTag(prefix + id)
+	if err != nil {
+		sum := sha256.Sum256([]byte(prefix + id))
+		digits := strconv.FormatUint(binary.BigEndian.Uint64(sum[:])|1<<63, 36)
+		tag, _ = ParseTag(":" + digits[len(digits)-MaxTagLength+1:])
+	}
+	return tag
 }
 
 // UnmarshalText is ParseTag, for flags.
