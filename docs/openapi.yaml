@@ -11255,7 +11255,6 @@ paths:
             description: Their ids in the order of travel, with commas between them. The URL and the headers must fit in 16 KiB together. Give these, or an origin and a destination.
             items:
               type: string
-            maxItems: 400
             minItems: 1
             type:
               - array
@@ -11267,15 +11266,14 @@ paths:
           schema:
             description: A longitude and latitude such as 24.95,60.17; a junction such as Main Street & Quay; a street, for its nearest junction; or a segment's id.
             type: string
-        - description: Places of that kind which it passes, in order.
+        - description: At most 20 places of that kind which it passes, in order.
           explode: true
           in: query
           name: via
           schema:
-            description: Places of that kind which it passes, in order.
+            description: At most 20 places of that kind which it passes, in order.
             items:
               type: string
-            maxItems: 20
             type:
               - array
               - "null"
@@ -11403,7 +11401,6 @@ paths:
             description: Their ids in the order of travel, with commas between them. The URL and the headers must fit in 16 KiB together. Give these, or an origin and a destination.
             items:
               type: string
-            maxItems: 400
             minItems: 1
             type:
               - array
@@ -11415,15 +11412,14 @@ paths:
           schema:
             description: A longitude and latitude such as 24.95,60.17; a junction such as Main Street & Quay; a street, for its nearest junction; or a segment's id.
             type: string
-        - description: Places of that kind which it passes, in order.
+        - description: At most 20 places of that kind which it passes, in order.
           explode: true
           in: query
           name: via
           schema:
-            description: Places of that kind which it passes, in order.
+            description: At most 20 places of that kind which it passes, in order.
             items:
               type: string
-            maxItems: 20
             type:
               - array
               - "null"
@@ -11509,7 +11505,6 @@ paths:
             description: Their ids in the order of travel, with commas between them. The URL and the headers must fit in 16 KiB together. Give these, or an origin and a destination.
             items:
               type: string
-            maxItems: 400
             minItems: 1
             type:
               - array
@@ -11521,15 +11516,14 @@ paths:
           schema:
             description: A longitude and latitude such as 24.95,60.17; a junction such as Main Street & Quay; a street, for its nearest junction; or a segment's id.
             type: string
-        - description: Places of that kind which it passes, in order.
+        - description: At most 20 places of that kind which it passes, in order.
           explode: true
           in: query
           name: via
           schema:
-            description: Places of that kind which it passes, in order.
+            description: At most 20 places of that kind which it passes, in order.
             items:
               type: string
-            maxItems: 20
             type:
               - array
               - "null"

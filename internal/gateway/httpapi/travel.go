@@ -43,9 +43,9 @@ func (h *travelHandlers) register(rs *routes) {
 // RouteChoice is the part of a URL that names a route on a query's network.
 type RouteChoice struct {
 	Named
-	Segments    []string `query:"segments" minItems:"1" maxItems:"400" doc:"Their ids in the order of travel, with commas between them. The URL and the headers must fit in 16 KiB together. Give these, or an origin and a destination."`
+	Segments    []string `query:"segments" minItems:"1" doc:"Their ids in the order of travel, with commas between them. The URL and the headers must fit in 16 KiB together. Give these, or an origin and a destination."`
 	Origin      string   `query:"origin" doc:"A longitude and latitude such as 24.95,60.17; a junction such as Main Street & Quay; a street, for its nearest junction; or a segment's id."`
-	Via         []string `query:"via,explode" maxItems:"20" doc:"Places of that kind which it passes, in order."`
+	Via         []string `query:"via,explode" doc:"At most 20 places of that kind which it passes, in order."`
 	Destination string   `query:"destination" doc:"Like origin."`
 }
 
@@ -97,6 +97,8 @@ func (in *RouteChoice) check() error {
 	switch byEnds := in.Origin != "" || in.Destination != "" || len(in.Via) > 0; {
 	case byEnds == (len(in.Segments) > 0) || byEnds && (in.Origin == "" || in.Destination == ""):
 		return invalid("query.segments", "give either segments, or an origin and a destination")
+	case len(in.Via) > 20:
+		return invalid("query.via", "a route may pass at most 20 places")
 	case len(slices.Compact(slices.Sorted(slices.Values(in.Segments)))) < len(in.Segments):
 		return invalid("query.segments", "a segment comes twice")
 	}
