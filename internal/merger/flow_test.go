@@ -20,12 +20,32 @@ func meanOf(speeds []reading.Speed) answer.Mean {
 	return answer.Mean((20*sum/len(speeds) + 1) / 2)
 }
 
+func cohortBySpeed(speed reading.Speed) reading.Cohort {
+	return reading.Cohort(1 + speed%reading.NumCohorts)
+}
+
+// giveCohorts gives each reading a cohort that follows from its speed, so that every answer's are checked.
+func (w *harness) giveCohorts() {
+	w.cohortsBySpeed = true
+	w.vary = func(r *reading.Reading) { r.Attributes = r.Attributes.With(cohortBySpeed(r.Speed)) }
+}
+
+func cohortsOf(speeds []reading.Speed) *reading.Cohorts {
+	var cohorts reading.Cohorts
+	for _, speed := range speeds {
+		cohorts.Note(cohortBySpeed(speed), speed)
+	}
+	return &cohorts
+}
+
 // flow works out that of a window with some speeds, for a query that counts so many seconds together. Every test's answers are checked by it.
 func (w *harness) flow(r *record, h *answer.Answer, speeds []reading.Speed, step reading.Second) (f answer.Flow) {
 	if h.Count == 0 {
 		return answer.Flow{Settling: h.Flow.Settling, Lagging: h.Flow.Lagging}
 	}
-	if w.vary != nil { // Only then do readings have cohorts, which the checks of a network's rows compare.
+	if w.cohortsBySpeed && h.End-reading.Second(r.Window) >= w.thinFrom {
+		f.Fleet = answer.FleetOf(cohortsOf(speeds), h.Count, meanOf(speeds), r.Weight)
+	} else if w.vary != nil { // Only then do readings have cohorts, which the checks of a network's rows compare.
 		f.Fleet = h.Flow.Fleet
 	}
 	if r.Weight == reading.ByDistance && h.Status == answer.OK {

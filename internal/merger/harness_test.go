@@ -46,10 +46,12 @@ type harness struct {
 	jitter        time.Duration
 	backgroundLag time.Duration // as if the mergers were short of cores
 
-	tick          time.Duration          // see newShortHarness
-	aroundAdvance func(advance func())   // if set, it is to make each call of Advance
-	vary          func(*reading.Reading) // if set, it may change each random reading
-	varyQuery     func(*view.Query)      // if set, it may change each random query
+	tick           time.Duration        // see newShortHarness
+	aroundAdvance  func(advance func()) // if set, it is to make each call of Advance
+	cohortsBySpeed bool
+	thinFrom       reading.Second         // earlier seconds may have too many readings for cohorts
+	vary           func(*reading.Reading) // if set, it may change each random reading
+	varyQuery      func(*view.Query)      // if set, it may change each random query
 
 	tables        *tableAudit // nil without a network
 	hadStaleViews bool

@@ -33,7 +33,10 @@ func TestRandomFaultsWithLateReadings(t *testing.T) {
 		})
 		t.Run(fmt.Sprint(seed, " with open readings"), func(t *testing.T) {
 			t.Parallel()
-			runFaultsWithLateReadings(t, seed, []int{5, 10, 15}[seed%3], func(w *harness) { w.config.OpenRate = []int{1, 3, 40}[seed/4%3] })
+			runFaultsWithLateReadings(t, seed, []int{5, 10, 15}[seed%3], func(w *harness) {
+				w.config.OpenRate = []int{1, 3, 40}[seed/4%3]
+				w.giveCohorts()
+			})
 		})
 	}
 }
@@ -137,6 +140,9 @@ func (w historyHarness) checkHistory(whole bool) {
 				default:
 					speeds := w.exactSpeeds(r, start, end, a.CutoffMS)
 					checkComplete(r, &a.Answer, speeds, fail)
+					if w.cohortsBySpeed && start >= w.thinFrom && a.Count > 0 && a.Flow.Fleet != answer.FleetOf(cohortsOf(speeds), a.Count, meanOf(speeds), r.Weight) {
+						fail("its cohorts are %v", cohortsOf(speeds))
+					}
 					if want, _, _ := w.observed(r, start, end, a.CutoffMS, uint64(len(speeds))); math.Abs(a.Observed-want) > 2e-6 {
 						fail("%v was observed", want)
 					}

@@ -44,6 +44,10 @@ var plantedBugs = []plantedBug{
 	plant("a-missing-frame-is-taken-for-empty", anyLate, "merger/arrivals", "func (s *Store) Has(arrival reading.Second, f coverage.Footprint) bool {", "if a := s.at(arrival); a != nil && a.opened { return true }"),
 	plant("the-oldest-age-never-leaves", longLate, "merger/query", "step.Leaving = o.region(o.oldest, oldest, 0, o.cutoff, arrivals.Final)", "step.Leaving = o.region(o.oldest, oldest, 0, o.cutoff-1, arrivals.Final)"),
 	plant("a-waiting-second-does-not-enter", anyLate, "merger/query", "step.Newest[0] = o.region(max(oldest, end), end+1, 0, o.cutoff, arrivals.Final)", "step.Newest[0] = arrivals.Region{}"),
+	plant("open-readings-have-no-cohorts", "AWindowHasItsCohorts", "merger/query", "func (q *State) describeFleet(sum *sketch.Window, a *answer.Answer) {", "return"),
+	plant("a-settled-second-has-no-cohorts", longLate, "merger/query", "func (q *State) settleOpen(s reading.Second, c *pane.Counter, cohorts *reading.Cohorts) {", "cohorts = nil"),
+	plant("open-readings-reach-bins-without-cohorts", longLate, "merger/build", "cohorts = new(c.Cohorts(&b.pile, q.Compiled, box))", "cohorts = nil"),
+	plant("a-block-is-read-to-its-end", longLate, "merger/arrivals", "last = min(b.last(), r.ArrivedTo-1)", "last = b.last()"),
 	plant("a-bin-does-not-wait-for-open-readings", anyLate, "merger/query", "func (q *State) isBinned(b *Bin) bool {", "return true"),
 	plant("old-readings-miss-their-bins", longLate, "merger/build", "j.old = b.Store.Old(j.OldFrom, j.OldTo, j.patches)", "j.old = b.Store.Old(0, 0, nil)"),
 }

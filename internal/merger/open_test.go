@@ -3,6 +3,7 @@ package merger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,6 +31,7 @@ func runLongFaults(t *testing.T, seed uint64) {
 	late := []int{200, 120, 60}[seed%3]
 	w := newHistoryHarness(t, options{seed: seed, late: late, bin: []int{60, 10, 30}[seed/2%3], configure: func(w *harness) {
 		w.config.OpenRate = []int{4, 16, 1, 0}[seed%4]
+		w.giveCohorts()
 	}})
 	w.speculating, w.misspeculation, w.allLate = seed%5 < 3, 0.05, seed%7 == 2
 	w.shedEvery = []int{0, 0, 0, 0, 211}[seed%5]
@@ -89,6 +91,7 @@ func runLongFaults(t *testing.T, seed uint64) {
 // newBusyHarness has a pair of mergers, which open any large area.
 func newBusyHarness(t *testing.T, late int) historyHarness {
 	w := newHistoryHarness(t, options{late: late, bin: 60, configure: func(w *harness) { w.config.OpenRate = 8 }})
+	w.giveCohorts()
 	w.speculating = true
 	w.deserted = func(cell grid.Cell) bool { return cell%3 > 0 }
 	w.drawAges = func(reading.Second) []int {
@@ -232,4 +235,26 @@ func TestOpenReadingsThatDoNotFitAreFiledInstead(t *testing.T) {
 	if got := w.hosts["a"].recounts(); got != 1 {
 		t.Errorf("it was counted again %v times", got)
 	}
+}
+
+// The audit compares each answer's cohorts. Without them, one parked vehicle would pass for a standstill.
+func TestAWindowHasItsCohortsAsSoonAsAFloodOfDelayedReadingsHasLeftIt(t *testing.T) {
+	t.Parallel()
+	const floodEnds = origin + 15
+	w := newHistoryHarness(t, options{late: 5, bin: 10, configure: (*harness).giveCohorts})
+	w.speculating, w.thinFrom = true, floodEnds
+	w.drawAges = func(arrival reading.Second) []int {
+		if arrival < floodEnds {
+			return slices.Repeat([]int{1, 2}, openRate)
+		}
+		return []int{1, 1, 2}
+	}
+	w.putLayout(1, []string{"a"})
+	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 3, Refresh: 1, Epsilon: 0.01}})
+	w.run(19)
+	if o := w.hosts["a"].merger.engines[0].opening; o.queries.Len() == 0 {
+		t.Fatal("the query is not open")
+	}
+	w.run(15)
+	w.wantComplete(r, 16, 32, prompt)
 }

@@ -47,7 +47,6 @@ type cluster struct {
 	neighbourhood int  // see view.Cluster
 	firstCluster  bool // an operator has said so, and that has not been used yet
 	asDeployed    bool // no form of delivery is forced, and no merger is short of memory
-	needsCohorts  bool // Mergers keep the real OpenRate, since open readings have no cohorts.
 	folders       bool // Mergers outlast a restart with their folders. Otherwise each process has an empty one.
 	machines      []*machine
 	hardware      []hardwarePlace
@@ -240,9 +239,7 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 		if c.folders {
 			config.Folder = m.folder
 		}
-		if !c.needsCohorts {
-			config.OpenRate = []int{0, 1, 4}[run%3]
-		}
+		config.OpenRate = []int{0, 1, 4}[run%3]
 		return merger.New(env, config)
 	}
 	var err error

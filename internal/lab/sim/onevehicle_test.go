@@ -63,7 +63,6 @@ func TestOneVehicleMakesNoStandstillHoweverItsReadingsArrive(t *testing.T) {
 		for _, late := range []bool{false, true} {
 			checkSeeds(t, 1, func(c *cluster) {
 				var sent uint64
-				c.needsCohorts = true
 				a := c.lastAnswerAfter(late, nil, func(second int, millis int64) (readings []reading.Reading) {
 					for i := 0; second < k.standS && i < k.vehicles*k.perSecond; i++ {
 						readings = append(readings, reading.Reading{Vehicle: uint64(i % k.vehicles), Time: millis - int64(i), Position: c.pointIn(0)})

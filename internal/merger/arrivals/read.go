@@ -105,6 +105,13 @@ func (s *Store) CountAlone(c *pane.Counter, q *pane.Query, outline *pane.Outline
 	return c.CountAlone(s.Tiling, q, outline, s.slicesOf(regions), box)
 }
 
+// Cohorts returns those of one query's readings of some disjoint regions.
+func (s *Store) Cohorts(q *pane.Query, outline *pane.Outline, box *timebox.Box, regions ...Region) reading.Cohorts {
+	c := pane.GetCounter()
+	defer c.Release()
+	return c.CohortsAlone(s.Tiling, q, outline, s.slicesOf(regions), box)
+}
+
 // Count returns the totals of one query's readings in a region.
 func (s *Store) Count(q *pane.Query, outline *pane.Outline, r Region) sketch.Totals {
 	r = s.narrowed(r)

@@ -190,11 +190,11 @@ func (s *Stepper) takeEach(c *class, live bool) {
 // PatchesOf returns, in order, those of some open queries, and whether any of them reads attributes.
 func PatchesOf(t *pane.Tiling, queries []*query.State) (patches []pane.Patch, attributes bool) {
 	if len(queries) == 1 {
-		return queries[0].Patches(), queries[0].Compiled.ReadsAttributes()
+		return queries[0].Patches(), queries[0].ReadsAttributes()
 	}
 	wanted := make([]bool, t.Patches())
 	for _, q := range queries {
-		attributes = attributes || q.Compiled.ReadsAttributes()
+		attributes = attributes || q.ReadsAttributes()
 		for _, p := range q.Patches() {
 			wanted[p] = true
 		}

@@ -33,10 +33,9 @@ type binJob struct {
 	panes   []sketch.Aged // for each query
 	givenUp []bool
 
-	patches    []pane.Patch
-	attributes bool
-	young      []youngOfBin
-	old        func() []pane.Delayed
+	patches []pane.Patch
+	young   []youngOfBin
+	old     func() []pane.Delayed
 }
 
 // youngOfBin is the young readings of one bin.
@@ -44,6 +43,9 @@ type youngOfBin struct {
 	start  reading.Second
 	slices [][]pane.Slice // by patch
 }
+
+// mostCohorted is up to how many readings that a job adds to one bin get cohorts. One vehicle's 100 a second are fewer in five minutes.
+const mostCohorted = 60 * pane.MostCohortedPerSecond
 
 // mostFiledOld is up to how many old readings it is quicker to file them for each query, than to count a pile for each bin that they are of.
 const mostFiledOld = 200_000
@@ -83,7 +85,7 @@ func (b *Binner) Start(queries []*query.State, done func()) {
 
 func (b *Binner) prepare(j *binJob) {
 	j.panes, j.givenUp = make([]sketch.Aged, len(j.queries)), make([]bool, len(j.queries))
-	j.patches, j.attributes = PatchesOf(b.Tiling, j.queries)
+	j.patches, _ = PatchesOf(b.Tiling, j.queries)
 	j.old = b.Store.Old(j.OldFrom, j.OldTo, j.patches)
 	for start := (j.From - pane.SettleAge) / b.BinLength * b.BinLength; start < j.To; start += b.BinLength {
 		bin, some := youngOfBin{start, make([][]pane.Slice, b.Tiling.Patches())}, false
@@ -105,12 +107,15 @@ func (b *Binner) run(j *binJob) {
 			b.pile.Tally(workers)
 		}
 		b.each(j, workers, func(q *query.State, c *pane.Counter, box *timebox.Box, panes sketch.Aged) sketch.Aged {
-			c.Count(&b.pile, q.Compiled, box)
-			return panes.Append(last-start, c.Pane(c.Builder, q.PaneEpsilon))
+			var cohorts *reading.Cohorts
+			if n := c.Count(&b.pile, q.Compiled, box).Count; n > 0 && n <= mostCohorted {
+				cohorts = new(c.Cohorts(&b.pile, q.Compiled, box))
+			}
+			return panes.Append(last-start, c.Pane(c.Builder, q.PaneEpsilon).WithCohorts(cohorts))
 		})
 	}
 	for _, bin := range j.young {
-		b.pile.Load(b.Tiling, j.patches, func(list []pane.Slice, p pane.Patch) []pane.Slice { return append(list, bin.slices[p]...) }, j.attributes, workers)
+		b.pile.Load(b.Tiling, j.patches, func(list []pane.Slice, p pane.Patch) []pane.Slice { return append(list, bin.slices[p]...) }, true, workers)
 		countPile(bin.start)
 	}
 	old := j.old()

@@ -54,6 +54,7 @@ func (q *State) answerComplete(a *answer.Answer) {
 	var count uint64
 	q.withSum(func(sum *sketch.Window) {
 		sum.Answer(q.measures, a)
+		q.describeFleet(sum, a)
 		count = sum.Totals().Count
 	})
 	if a.MayGrow = !q.times.Final(q.end, q.Delay); a.Count > 0 {

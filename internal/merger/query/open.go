@@ -26,7 +26,9 @@ type open struct {
 	// The sum has the young readings of the seconds from oldest up to cutoff-wait, which arrived in the range and before cutoff.
 	// Those of earlier seconds have left the window, or have been settled.
 	oldest, cutoff reading.Second
-	guessed        bool // the last of those seconds of arrival was counted from speculative frames
+	guessed        bool             // the last of those seconds of arrival was counted from speculative frames
+	count          uint64           // of those readings
+	cohorts        *reading.Cohorts // theirs; nil unless the window is thin
 
 	enteredTo reading.Second // no second from this one on has had readings added
 	extent    openExtent
@@ -216,8 +218,16 @@ func (q *State) recount(oldest reading.Second) {
 	q.summed, q.ahead = q.kept, sketch.Pane{}
 	o := q.open
 	o.oldest, o.cutoff, o.guessed = oldest, max(o.first, oldest), false
+	o.count, o.cohorts = 0, nil
 	o.extent.forget()
 }
+
+// These are the indexes of a step's parts.
+const (
+	enteringPart = iota
+	newestPart
+	leavingPart
+)
 
 // Parts returns the readings that enter, those of the newest second, and those that leave. Each may be empty.
 func (s *Step) Parts() [3][2]arrivals.Region {
@@ -230,29 +240,39 @@ type Piles [3]*pane.Pile
 // TakeStep takes the step that NextStep has just returned. If the box expires, the query is lost.
 func (q *State) TakeStep(step *Step, piles Piles, c *pane.Counter, box *timebox.Box) (entered uint64) {
 	o := q.open
-	count := func(pile *pane.Pile, regions ...arrivals.Region) sketch.Totals {
-		if pile == nil {
-			return o.store.CountAlone(c, q.Compiled, o.outline, box, regions...)
+	parts := step.Parts()
+	count := func(i int) sketch.Totals {
+		if piles[i] == nil {
+			return o.store.CountAlone(c, q.Compiled, o.outline, box, parts[i][:]...)
 		}
-		return c.Count(pile, q.Compiled, box)
+		return c.Count(piles[i], q.Compiled, box)
 	}
-	entering, newest, leaving := piles[0], piles[1], piles[2]
-	if step.Entering != (arrivals.Region{}) {
-		entered = count(entering, step.Entering).Count
+	for _, i := range [...]int{enteringPart, newestPart} {
+		if parts[i] == [2]arrivals.Region{} {
+			continue
+		}
+		totals := count(i)
 		q.sum.AddCounts(&c.Counts)
-	}
-	if step.Newest != [2]arrivals.Region{} {
-		totals := count(newest, step.Newest[:]...)
-		q.sum.AddCounts(&c.Counts)
-		entered += totals.Count
-		o.extent.entered = enteredSecond{second: o.cutoff - q.wait, cutoff: o.cutoff + 1, totals: totals}
+		entered, o.count = entered+totals.Count, o.count+totals.Count
+		if o.cohorts != nil && totals.Count > 0 {
+			o.cohorts.Add(q.cohortsOf(parts[i], piles[i], c, box))
+		}
+		if i == newestPart {
+			o.extent.entered = enteredSecond{second: o.cutoff - q.wait, cutoff: o.cutoff + 1, totals: totals}
+		}
 	}
 	if entered > 0 {
 		o.enteredTo = max(o.enteredTo, step.Entering.To, step.Newest[0].To, step.Newest[1].To)
 	}
 	leaves := step.Leaving != arrivals.Region{}
+	var gone uint64
+	var cohorts *reading.Cohorts
 	if leaves {
-		count(leaving, step.Leaving)
+		gone = count(leavingPart).Count
+	}
+	settles := leaves && step.Kind != Corrects && q.width() > q.openSeconds() && o.oldest >= q.Start()
+	if gone > 0 && (o.cohorts != nil || settles && gone <= pane.MostCohortedPerSecond) {
+		cohorts = q.cohortsOf(parts[leavingPart], piles[leavingPart], c, box)
 	}
 	if box.Expired() {
 		o.lost = true
@@ -262,6 +282,10 @@ func (q *State) TakeStep(step *Step, piles Piles, c *pane.Counter, box *timebox.
 	left := o.oldest
 	if leaves && (step.Kind == Corrects || left < o.cutoff-q.wait) {
 		q.sum.SubtractCounts(&c.Counts)
+		o.count -= gone
+		if o.cohorts != nil && gone > 0 {
+			o.cohorts.Subtract(cohorts)
+		}
 	}
 	switch step.Kind {
 	case Corrects:
@@ -273,8 +297,8 @@ func (q *State) TakeStep(step *Step, piles Piles, c *pane.Counter, box *timebox.
 	default:
 		o.oldest, o.cutoff, o.guessed = q.nextOldest(), o.cutoff+1, step.Kind == Guesses
 	}
-	if leaves && q.width() > q.openSeconds() && left >= q.Start() {
-		q.settleOpen(left, c)
+	if settles {
+		q.settleOpen(left, c, cohorts)
 	}
 	if step.Kind != Prepares && o.extent.wanted && o.cutoff == q.cutoff() && !o.drained() {
 		q.findExtent()
@@ -282,14 +306,14 @@ func (q *State) TakeStep(step *Step, piles Piles, c *pane.Counter, box *timebox.
 	return entered
 }
 
-// settleOpen files the counts of all the open readings of a second.
-func (q *State) settleOpen(s reading.Second, c *pane.Counter) {
+// settleOpen files the counts of all the open readings of a second, with their cohorts unless those are nil.
+func (q *State) settleOpen(s reading.Second, c *pane.Counter, cohorts *reading.Cohorts) {
 	p, whole := q.Local(), q.IsOpen(s+1) && q.IsOpen(s+q.openSeconds()-1)
 	epsilon := q.PaneEpsilon
 	if !whole {
 		epsilon /= 2
 	}
-	counted := c.Pane(c.Builder, epsilon)
+	counted := c.Pane(c.Builder, epsilon).WithCohorts(cohorts)
 	if counted.Size() == 0 {
 		return
 	}

@@ -63,6 +63,13 @@ func (c *Cohorts) Add(other *Cohorts) {
 	}
 }
 
+// Subtract undoes Add.
+func (c *Cohorts) Subtract(other *Cohorts) {
+	for i := range c {
+		c[i].Subtract(other[i])
+	}
+}
+
 // Total adds the cohorts up.
 func (c *Cohorts) Total() (all Moments) {
 	for _, m := range c {

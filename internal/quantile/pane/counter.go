@@ -17,6 +17,7 @@ type Counter struct {
 
 	clipped  area.Selection
 	unjudged unjudgedCounter
+	cohorts  cohortCounter
 
 	// For CountAlone.
 	list     []Slice
@@ -46,11 +47,42 @@ func (c *Counter) Count(p *Pile, q *Query, box *timebox.Box) sketch.Totals {
 // It counts those of the query's tiles as they lie, and makes a pile of only the others.
 func (c *Counter) CountAlone(t *Tiling, q *Query, outline *Outline, appendSlices func([]Slice, Patch) []Slice, box *timebox.Box) sketch.Totals {
 	c.Reset(0)
+	c.loadAlone(t, outline, appendSlices, false, q.ReadsAttributes())
+	return c.finish(&c.pile, q, box)
+}
+
+// Cohorts returns those of a query's readings of a pile that has attributes. It leaves the counts as they are.
+func (c *Counter) Cohorts(p *Pile, q *Query, box *timebox.Box) reading.Cohorts {
+	counter := &c.cohorts
+	counter.selection.Box, counter.cohorts = box, reading.Cohorts{}
+	for _, tile := range q.tiles {
+		first, end := p.rangeOf(tile)
+		counter.addWhole(&p.Share, first, end, &q.Filter)
+	}
+	p.borderRanges(q, func(first, end int, clip area.Clip, bend *area.Bend) {
+		counter.add(clip, &p.Share, first, end, &q.Filter, q.course, bend)
+	})
+	return counter.cohorts
+}
+
+// CohortsAlone is to Cohorts as CountAlone is to Count, but it empties the counts.
+func (c *Counter) CohortsAlone(t *Tiling, q *Query, outline *Outline, appendSlices func([]Slice, Patch) []Slice, box *timebox.Box) reading.Cohorts {
+	c.Reset(0)
+	c.loadAlone(t, outline, appendSlices, true, true)
+	return c.Cohorts(&c.pile, q, box)
+}
+
+// loadAlone puts an outline's readings in the counter's own pile. Unless all are wanted there, it counts those of the inner cells instead.
+func (c *Counter) loadAlone(t *Tiling, outline *Outline, appendSlices func([]Slice, Patch) []Slice, all, attributes bool) {
 	rest, ends := &c.rest, c.restEnds[:0]
 	*rest = Young{readings: rest.readings[:0], tiles: rest.tiles[:0], tags: rest.tags[:0]}
 	for i, patch := range outline.Patches {
 		c.list = appendSlices(c.list[:0], patch)
-		c.sift(&outline.uses[i])
+		if all {
+			c.sift(outline.uses[i].clipped())
+		} else {
+			c.sift(&outline.uses[i])
+		}
 		clear(c.list)
 		ends = append(ends, uint32(len(rest.tiles)))
 	}
@@ -70,8 +102,7 @@ func (c *Counter) CountAlone(t *Tiling, q *Query, outline *Outline, appendSlices
 			return list
 		}
 		return append(list, Slice{rest, first, ends[i-1]})
-	}, q.ReadsAttributes(), 1)
-	return c.finish(&c.pile, q, box)
+	}, attributes, 1)
 }
 
 // sift counts the readings of c.list that lie in a patch's inner cells, and moves those of its border cells to c.rest.

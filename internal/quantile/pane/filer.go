@@ -25,12 +25,12 @@ type Filing struct {
 	Windowed reading.Second // the readings of the seconds from this one on, which begins a step, are filed by step
 	Bin      reading.Second // the length of the bins by which the earlier ones are filed; 0 to leave those out
 	Dense    bool           // the query's seconds have lately had too many readings for cohorts, as long as as many go on arriving
-	OnlyOld  bool           // the young readings are left out, and the area is too busy for cohorts; all must have arrived in one second
+	OnlyOld  bool           // the young readings are left out; all must have arrived in one second
 }
 
-// ByBin returns the filing of all the readings of a busy area by bins of some length.
+// ByBin returns the filing of all the readings by bins of some length.
 func ByBin(base, length reading.Second) Filing {
-	return Filing{Base: base, Step: 1, Windowed: base + 1, Bin: length, Dense: true}
+	return Filing{Base: base, Step: 1, Windowed: base + 1, Bin: length}
 }
 
 // ages returns the range of those that it takes of a second of arrival. It may be empty.
@@ -228,7 +228,7 @@ func (f *filer) file(b *batch, q *Query, filing *Filing, box *timebox.Box) sketc
 		f.sorted = pickAll(&f.classless, f.sorted[:0])
 		count(f.sorted, func(s *slot) { s.classless++ })
 	}
-	return f.encode(q, f.slots[:used], &s, b.last-filing.Base, filing.OnlyOld || filing.Dense && len(f.picked) > MostCohortedPerSecond)
+	return f.encode(q, f.slots[:used], &s, b.last-filing.Base, filing.Dense && (filing.OnlyOld || len(f.picked) > MostCohortedPerSecond))
 }
 
 // encode makes the panes of what was picked, and empties the slots. Their ages count from so many seconds before the last arrival.
@@ -258,7 +258,7 @@ func (f *filer) encode(q *Query, slots []slot, s *slotting, before reading.Secon
 			moving += int(-uint32(r.speed) >> 31)
 		}
 		var cohorts *reading.Cohorts
-		if !dense && uint64(len(readings)) <= MostCohortedPerSecond*uint64(s.seconds(uint32(i))) {
+		if (!dense || uint32(i) >= s.steps) && uint64(len(readings)) <= MostCohortedPerSecond*uint64(s.seconds(uint32(i))) {
 			cohorts, f.cohorts = &f.cohorts, reading.Cohorts{}
 			for _, r := range readings {
 				cohorts.Note(r.attributes.Cohort(), r.speed)

@@ -43,6 +43,9 @@ const leastTallied = 2000
 // Len is the number of readings.
 func (p *Pile) Len() int { return len(p.Speeds) }
 
+// HasAttributes reports whether the pile has that column.
+func (p *Pile) HasAttributes() bool { return len(p.Attributes) == len(p.Speeds) }
+
 // Load takes the slices that appendSlices gives for each of some patches, which are in order. It leaves out the attributes and tags unless they are wanted.
 func (p *Pile) Load(t *Tiling, patches []Patch, appendSlices func([]Slice, Patch) []Slice, attributes bool, workers int) {
 	p.slices, p.tallied, p.fastest = extended(p.slices[:0], len(patches)), false, 0

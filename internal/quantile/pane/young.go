@@ -35,6 +35,15 @@ type patchUse struct {
 
 const innerCell, clippedCell = 1, 2
 
+// clipped returns the use by which each reading of the same cells is tested.
+func (u patchUse) clipped() *patchUse {
+	for i, how := range u.byTile {
+		u.byTile[i] = min(how, 1) * clippedCell
+	}
+	u.allInner = false
+	return &u
+}
+
 // OutlineOf returns that of a query.
 func (t *Tiling) OutlineOf(q *Query) *Outline {
 	uses, last := map[Patch]*patchUse{}, Patch(-1)

@@ -52,6 +52,12 @@ func (p Pane) With(unjudged reading.Unjudged, cohorts *reading.Cohorts) Pane {
 	return paneAt(p.Append(append(make([]byte, 0, len(prefix)+max(len(p.data), 1)), prefix...)))
 }
 
+// WithCohorts returns a pane that has none with those of its readings.
+func (p Pane) WithCohorts(cohorts *reading.Cohorts) Pane {
+	x, rest := p.split()
+	return rest.With(x.unjudged, cohorts)
+}
+
 const mostPrefix = len(prefixMark) + 3*binary.MaxVarintLen64 + reading.MaxCohortsSize
 
 // appendPrefix appends nothing if there is nothing to say.

@@ -174,6 +174,14 @@ func (w *Window) Answer(q *view.Spec, a *answer.Answer) {
 	}
 }
 
+// FleetWith returns the fleet that Answer would give, if the window had the cohorts of some more of its readings.
+func (w *Window) FleetWith(more reading.Cohorts, weight reading.Weight) answer.Fleet {
+	if w.prefixes != nil {
+		more.Add(&w.prefixes.Cohorts)
+	}
+	return answer.FleetOf(&more, w.totals.Count, w.totals.MeanByTime(weight), weight)
+}
+
 // Error is the rank error proved for every quantile. If no pane's rank error is above some epsilon, then neither is this.
 func (w *Window) Error() float64 {
 	if w.slack == 0 {
