@@ -5,6 +5,7 @@ const (
 	TravelNoData      = "no_data"      // a segment's answer is missing, incomplete or stale
 	TravelBlocked     = "blocked"      // a segment's vehicles stand, or none gets past a jam
 	TravelChanging    = "changing"     // a queue has just formed or cleared, so the window's mean does not hold now
+	TravelMixed       = "mixed"        // a segment has a queue, which may be another road's
 	TravelFewReadings = "few_readings" // under half of the length has readings, or a segment has only one vehicle's stop
 )
 
@@ -17,6 +18,8 @@ func TravelReasonText(reason string) string {
 		return "the road is blocked"
 	case TravelChanging:
 		return "a queue has just formed or cleared"
+	case TravelMixed:
+		return "a queue may be on the road beside it"
 	case TravelFewReadings:
 		return "there are too few readings"
 	}
@@ -40,7 +43,7 @@ type TravelTime struct {
 	EstimateS          *float64 `json:"estimate_s,omitempty" doc:"The sum of each segment's length over its mean speed by time. One without readings of its own takes its limit."`
 	DelayS             *float64 `json:"delay_s,omitempty" doc:"The estimate less free_flow_s, or 0."`
 	TravelTimeIndex    *float64 `json:"travel_time_index,omitempty" doc:"The estimate over free_flow_s."`
-	Reason             string   `json:"reason,omitempty" enum:"no_data,blocked,changing,few_readings" doc:"Why there is no estimate."`
+	Reason             string   `json:"reason,omitempty" enum:"no_data,blocked,changing,mixed,few_readings" doc:"Why there is no estimate."`
 	Segment            string   `json:"segment,omitempty" doc:"The first segment to which the reason applies, unless that is the whole route."`
 	FreeFlowS          float64  `json:"free_flow_s" doc:"At the limits."`
 	AssumedLimit       bool     `json:"assumed_limit,omitempty" doc:"As for a route."`

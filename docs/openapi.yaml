@@ -5250,6 +5250,7 @@ components:
             - no_data
             - blocked
             - changing
+            - mixed
             - few_readings
           type:
             - string

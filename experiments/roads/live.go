@@ -136,6 +136,15 @@ func (s *scene) studyImported(dir string, f fleet) {
 	}
 }
 
+func optionsIn(dir string) client.Options {
+	var manifest struct {
+		API   []string
+		Token string
+	}
+	check(json.Unmarshal(must(os.ReadFile(dir+"/data/cluster.json")), &manifest))
+	return client.Options{API: manifest.API, Token: manifest.Token}
+}
+
 // startCluster returns a function that runs the program on it, a client, and a function that ends it.
 func startCluster(dir string, flags ...string) (gridline func(...string), _ *client.Client, stop func()) {
 	data := filepath.Join(dir, "data")
@@ -144,17 +153,12 @@ func startCluster(dir string, flags ...string) (gridline func(...string), _ *cli
 	ready := must(up.StdoutPipe())
 	check(up.Start())
 	must(ready.Read(make([]byte, 1<<16)))
-	var manifest struct {
-		API   []string
-		Token string
-	}
-	check(json.Unmarshal(must(os.ReadFile(data+"/cluster.json")), &manifest))
 	gridline = func(args ...string) {
 		command := exec.Command(os.Getenv("GRIDLINE"), append(args, "--dir", data)...)
 		command.Stdout, command.Stderr = os.Stdout, os.Stderr
 		check(command.Run())
 	}
-	return gridline, must(client.New(client.Options{API: manifest.API, Token: manifest.Token})), func() {
+	return gridline, must(client.New(optionsIn(dir))), func() {
 		check(up.Process.Signal(os.Interrupt))
 		_ = up.Wait()
 		check(os.RemoveAll(data))

@@ -7,6 +7,7 @@
 //	roads travel|blocked|alerts FOLDER FLEETS     travel times, the same around blockages, and bottlenecks, without a cluster
 //	roads live OUT MOTORWAY TOWNS...              bottlenecks on a real cluster of the program $GRIDLINE, for 17 minutes
 //	roads imported FOLDER FLEET                   travel times from such a cluster's history
+//	roads nation OUT                              such a cluster with a million segments, to time requests on
 //
 // FLEETS is like 20/3-30,1/5-5: one vehicle in so many reports, every so many seconds.
 // FEEDS is like 3/frozen,8/none: the error of positions in metres, and the headings. BASE and CHANGES are like cap=4,kind=0, as variant.go has them.
@@ -23,6 +24,10 @@ import (
 )
 
 func main() {
+	if os.Args[1] == "nation" {
+		serveNation(os.Args[2])
+		return
+	}
 	if os.Args[1] == "live" {
 		studyLive(os.Args[2], os.Args[3:])
 		return

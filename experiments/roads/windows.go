@@ -120,9 +120,6 @@ func (all record) traffic(s roads.Segment, from, to int32) travel.Traffic {
 			closeCalls++
 		}
 	}
-	if 3*closeCalls > 2*len(readings) {
-		return travel.Traffic{State: travel.Hidden}
-	}
 	newest, seconds := steps[len(steps)-1], int(to-from)
 	a.Mean = answer.Mean(10 * cohorts.Total().Sum / a.Count)
 	a.Flow = answer.Flow{
@@ -133,6 +130,9 @@ func (all record) traffic(s roads.Segment, from, to int32) travel.Traffic {
 		a.Flow.Stop = answer.FindStop(steps, stepS, a.Flow.Fleet.Excess)
 	}
 	t := travel.TrafficOf(&a, a.Evidence(seconds), reading.ByTime, seconds)
+	if 3*closeCalls > 2*len(readings) {
+		t.State = travel.Mixed
+	}
 	for _, step := range slices.Backward(steps) {
 		if age := int(to) - int(step.Start) - stepS; age <= travel.RecentS && seconds <= liveS {
 			t.Recent = append(t.Recent, travel.Moment{AgeS: age, MPS: answer.Mean(step.Sum / step.Count).MPS()})

@@ -19,12 +19,15 @@ func (e *Event) Traffic() (t travel.Traffic) {
 	switch {
 	case e.Gap != "" || !a.Complete():
 		return travel.Traffic{State: travel.Unknown}
-	case a.Status == answer.Withheld || e.Mixed():
-		t.State = travel.Hidden
+	case a.Status == answer.Withheld:
+		t.State = travel.Withheld
 	default:
 		t = travel.TrafficOf(a, e.Evidence(), e.Query.Weight, int(a.End-e.Start()))
 	}
-	if !a.LacksNothing() || e.lacksUnjudged() || t.State == travel.Hidden {
+	if t.State == travel.Measured && e.Mixed() {
+		t.State = travel.Mixed
+	}
+	if !a.LacksNothing() || e.lacksUnjudged() || t.State != travel.Measured {
 		var described api.Answer
 		e.DescribeLacks(&described)
 		t.Doubt = described.Doubt

@@ -14,6 +14,7 @@ const REASONS = {
   no_data: ["No figure", "Some of its data is out of reach. The page never guesses."],
   blocked: ["Blocked", "Traffic stands on a part of it, so nobody can say how long it takes."],
   changing: ["Changing", "A queue has just formed or cleared, so the last minutes say little about now."],
+  mixed: ["No figure", "A part of it cannot be told apart from another road, and one of the two has a queue."],
   few_readings: ["Too few readings", "Too few vehicles have reported from it."],
 };
 

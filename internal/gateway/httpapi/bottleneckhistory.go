@@ -14,18 +14,18 @@ import (
 
 const (
 	// screenedAtOnce is how many bins of segments are screened in one turn at the store. Each takes a byte.
-	screenedAtOnce = 4 << 20
-	// mostScreened in one request take about a minute.
+	screenedAtOnce = 16 << 20
+	// mostScreened in one request take a minute or two.
 	mostScreened = 1 << 30
 )
 
 // past ranks the bottlenecks of a period, on the network's newest map.
 func (h *bottleneckHandlers) past(ctx context.Context, in *bottleneckRequest, n *gateway.Network, choice gateway.Choice) (list api.Bottlenecks, _ error) {
-	stepS, err := h.stepS()
-	c, _ := h.backend.city()
+	c, err := h.backend.city()
 	if err != nil {
 		return list, err
 	}
+	stepS := bottleneckStepS(c)
 	r, err := in.request(in.ID, in.FromMS, in.ToMS, stepS)
 	if err != nil {
 		return list, err
@@ -44,13 +44,14 @@ func (h *bottleneckHandlers) past(ctx context.Context, in *bottleneckRequest, n 
 		places[i], below[i] = gateway.Place{Query: q, Map: m, Segment: s}, answer.Mean(1000*ranking.Roads.SlowMPS(s)+1)
 	}
 	var stored, selected int
+	search := slowSearch{historyHandlers: h.history, query: q, places: places, below: below, numbers: map[string][]int32{}}
 	for part := range partsOf(r.HistoryRequest, min(max(screenedAtOnce/max(len(places), 1)/(int(stepS)/c.HistoryBinS), 1), history.MaxSteps)) {
 		period, err := periodOf(&part)
 		if err != nil {
 			return list, err
 		}
 		found, err := readStore(ctx, h.history, func(ctx context.Context, kept *history.History) (slowSteps, error) {
-			return h.readSlow(ctx, kept, q, places, below, period)
+			return search.read(ctx, kept, period)
 		})
 		if err != nil {
 			return list, err
@@ -73,25 +74,50 @@ type slowSteps struct {
 	stored, selected int
 }
 
-func (h *bottleneckHandlers) readSlow(ctx context.Context, kept *history.History, q *gateway.Query, places []gateway.Place, below []answer.Mean, period *history.Period) (found slowSteps, _ error) {
-	numbersOf := func(places []gateway.Place) history.SegmentNumbers {
-		return func(version string) ([]int32, error) { return h.history.numbersIn(ctx, version, places) }
+// A slowSearch is what all parts of one period share.
+type slowSearch struct {
+	*historyHandlers
+	query  *gateway.Query
+	places []gateway.Place
+	below  []answer.Mean
+
+	mu      sync.Mutex
+	numbers map[string][]int32 // of the places, by the version of the map, which may take seconds to read
+}
+
+func (s *slowSearch) numbersOf(ctx context.Context, version string) (_ []int32, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.numbers[version] == nil {
+		s.numbers[version], err = s.numbersIn(ctx, version, s.places)
 	}
-	screening, err := kept.ScreenSlow(ctx, &q.Query, below, travel.LeastCount, numbersOf(places), period)
+	return s.numbers[version], err
+}
+
+func (s *slowSearch) read(ctx context.Context, kept *history.History, period *history.Period) (found slowSteps, _ error) {
+	q := s.query
+	screening, err := kept.ScreenSlow(ctx, &q.Query, s.below, travel.LeastCount, func(version string) ([]int32, error) { return s.numbersOf(ctx, version) }, period)
 	if err != nil {
 		return found, err
 	}
-	var suspects []gateway.Place
+	var suspects []int
 	var asks []history.SegmentAsk
 	for i, steps := range screening.Steps {
 		if len(steps) > 0 {
-			suspects, asks = append(suspects, places[i]), append(asks, history.SegmentAsk{Steps: steps})
+			suspects, asks = append(suspects, i), append(asks, history.SegmentAsk{Steps: steps})
 		}
 	}
 	found = slowSteps{make([][]travel.Slow, period.Steps()), screening.Stored, screening.Selected}
+	theirNumbers := func(version string) (numbers []int32, _ error) {
+		all, err := s.numbersOf(ctx, version)
+		for i := 0; err == nil && i < len(suspects); i++ {
+			numbers = append(numbers, all[suspects[i]])
+		}
+		return numbers, err
+	}
 	var mu sync.Mutex
-	err = kept.AnswerSegments(ctx, &q.Query, asks, numbersOf(suspects), period, func(a *history.Answer) {
-		p, e := suspects[a.Query], historyEvent(q, period, a)
+	err = kept.AnswerSegments(ctx, &q.Query, asks, theirNumbers, period, func(a *history.Answer) {
+		p, e := s.places[suspects[a.Query]], historyEvent(q, period, a)
 		e.Row = gateway.Row{Map: p.Map, Segment: p.Segment, CloseCalls: a.CloseCalls}
 		t := e.Traffic()
 		mu.Lock()

@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/table"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -26,13 +27,12 @@ type bottleneckHandlers struct {
 	backend *backend
 	history *historyHandlers
 
-	mu   sync.Mutex
-	last map[string]*slowTable // by query; only for some seconds after a request
+	mu   sync.Mutex // so that requests which come together find one window's queues once
+	last recent[*gateway.Table, *slowTable]
 }
 
 // A slowTable is what one window has of queues. All requests share it.
 type slowTable struct {
-	of      *gateway.Table
 	lacking int
 	queues  []travel.Queue
 }
@@ -117,26 +117,19 @@ func (h *bottleneckHandlers) newest(ctx context.Context, n *gateway.Network, cho
 func (h *bottleneckHandlers) slowOf(n *gateway.Network, segments []roads.Segment) *slowTable {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	id, areAll := n.Query.ID, len(segments) == n.Map.Segments()
-	if last := h.last[id]; areAll && last != nil && last.of == n.Newest.Table {
+	areAll := len(segments) == n.Map.Segments()
+	if last, kept := h.last.get(n.Newest.Table); areAll && kept {
 		return last
 	}
 	parts := slices.Collect(slices.Chunk(segments, 8*table.PieceSegments))
 	slow, lacking := make([][]travel.Slow, len(parts)), make([]int, len(parts))
 	parallel.For(max(1, runtime.GOMAXPROCS(0)/2), len(parts), func(i int) { slow[i], lacking[i] = new(gateway.TrafficReader).Slow(&n.Newest, parts[i]) })
-	found := &slowTable{of: n.Newest.Table, queues: n.Query.RoadsOf(n.Map).Queues(slices.Concat(slow...))}
+	found := &slowTable{queues: n.Query.RoadsOf(n.Map).Queues(slices.Concat(slow...))}
 	for _, count := range lacking {
 		found.lacking += count
 	}
 	if areAll {
-		h.last[id] = found
-		time.AfterFunc(time.Minute, func() { // or it would keep its table from being freed
-			h.mu.Lock()
-			defer h.mu.Unlock()
-			if h.last[id] == found {
-				delete(h.last, id)
-			}
-		})
+		h.last.put(n.Newest.Table, found)
 	}
 	return found
 }
@@ -187,11 +180,11 @@ func (h *bottleneckHandlers) dateByHistory(ctx context.Context, n *gateway.Netwo
 			}
 		}
 	}
-	stepS, err := h.stepS()
+	c, err := h.backend.city()
 	if len(places) == 0 || n.Query.NoHistory || err != nil {
 		return
 	}
-	endMS := n.Newest.Answer.End.Millis()
+	endMS, stepS := n.Newest.Answer.End.Millis(), bottleneckStepS(c)
 	r, err := Span{}.request(n.Query.ID, endMS-1000*min(furthestS, stepS*int64(answersAtOnce/len(places))), endMS, stepS)
 	if err != nil {
 		return
@@ -209,13 +202,12 @@ func (h *bottleneckHandlers) dateByHistory(ctx context.Context, n *gateway.Netwo
 	}
 }
 
-// stepS is that of bottlenecks in history: the shortest part of a quarter hour that has whole bins and five minutes.
-func (h *bottleneckHandlers) stepS() (int64, error) {
-	c, err := h.backend.city()
+// bottleneckStepS is that of history: the shortest part of a quarter hour that has whole bins and five minutes.
+func bottleneckStepS(c *city.City) int64 {
 	for _, stepS := range []int{300, 450} {
-		if err == nil && stepS%c.HistoryBinS == 0 {
-			return int64(stepS), nil
+		if stepS%c.HistoryBinS == 0 {
+			return int64(stepS)
 		}
 	}
-	return travel.QuarterHourS, err
+	return travel.QuarterHourS
 }

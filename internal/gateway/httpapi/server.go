@@ -94,7 +94,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		&queryHandlers{backend: b, alerts: s.alerts, history: history},
 		history,
 		&travelHandlers{backend: b, history: history},
-		&bottleneckHandlers{backend: b, history: history, last: map[string]*slowTable{}},
+		&bottleneckHandlers{backend: b, history: history},
 		&networkHandlers{backend: b, history: history, store: o.History},
 		&findHandlers{backend: b, streets: cmp.Or(o.Streets, &streets.Map{}), ranker: &ranker{backend: b}},
 		questions,

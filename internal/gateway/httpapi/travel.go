@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -21,6 +22,12 @@ import (
 type travelHandlers struct {
 	backend *backend
 	history *historyHandlers
+	routes  recent[routeKey, travel.Route] // A page asks for the same one every few seconds, and a long one takes a second to find.
+}
+
+type routeKey struct {
+	travel.Roads
+	ends string
 }
 
 func (h *travelHandlers) register(rs *routes) {
@@ -106,7 +113,7 @@ func (in *RouteChoice) check() error {
 }
 
 // routeOn returns the route on one version of a map.
-func (in *RouteChoice) routeOn(ctx context.Context, q *gateway.Query, m *gateway.Map) (route travel.Route, err error) {
+func (h *travelHandlers) routeOn(ctx context.Context, in *RouteChoice, q *gateway.Query, m *gateway.Map) (route travel.Route, err error) {
 	if err := in.check(); err != nil {
 		return nil, err
 	}
@@ -118,8 +125,16 @@ func (in *RouteChoice) routeOn(ctx context.Context, q *gateway.Query, m *gateway
 		}
 		route = append(route, on.WholeLeg(s))
 	}
-	if len(route) == 0 {
-		access.PrincipalOf(ctx).RunExpensive(func() { route, err = in.between(on) })
+	if len(route) > 0 {
+		return route, nil
+	}
+	key := routeKey{on, fmt.Sprintf("%q %q %q", in.Origin, in.Via, in.Destination)}
+	if found, kept := h.routes.get(key); kept {
+		return found, nil
+	}
+	access.PrincipalOf(ctx).RunExpensive(func() { route, err = in.between(on) })
+	if err == nil {
+		h.routes.put(key, route)
 	}
 	return route, err
 }
@@ -146,7 +161,7 @@ func (h *travelHandlers) describe(ctx context.Context, in *RouteChoice) (*reply[
 	if err != nil {
 		return nil, err
 	}
-	route, err := in.routeOn(ctx, n.Query, cmp.Or(n.NextMap, n.Map))
+	route, err := h.routeOn(ctx, in, n.Query, cmp.Or(n.NextMap, n.Map))
 	if err != nil {
 		return nil, err
 	}
@@ -184,7 +199,7 @@ func (h *travelHandlers) newest(ctx context.Context, in *RouteChoice) (t api.Tra
 	if err != nil {
 		return t, err
 	}
-	route, err := in.routeOn(ctx, n.Query, n.Map)
+	route, err := h.routeOn(ctx, in, n.Query, n.Map)
 	if err != nil {
 		return t, err
 	}
@@ -200,8 +215,12 @@ func (h *travelHandlers) newest(ctx context.Context, in *RouteChoice) (t api.Tra
 	return t, err
 }
 
-// answersAtOnce bounds the memory of a route's history, which is read a part of its period at a time.
-const answersAtOnce = 100_000
+const (
+	// answersAtOnce bounds the memory of a route's history, which is read a part of its period at a time.
+	answersAtOnce = 100_000
+	// mostRouteAnswers take about a minute. They are a year of quarter hours for 280 segments.
+	mostRouteAnswers = 10_000_000
+)
 
 // past returns a route, and its travel time in each step, or in each that is selected.
 func (h *travelHandlers) past(ctx context.Context, in *RouteChoice, r *historyRequest, onlySelected bool) (route travel.Route, times []api.TravelTime, _ error) {
@@ -211,7 +230,7 @@ func (h *travelHandlers) past(ctx context.Context, in *RouteChoice, r *historyRe
 	}
 	r.Segments, r.fields.segments = in.Segments, "query.segments" // which may be those of an older map
 	if len(in.Segments) == 0 {
-		if route, err = in.routeOn(ctx, n.Query, cmp.Or(n.NextMap, n.Map)); err != nil {
+		if route, err = h.routeOn(ctx, in, n.Query, cmp.Or(n.NextMap, n.Map)); err != nil {
 			return nil, nil, err
 		}
 		r.Segments = slices.Compact(slices.Sorted(slices.Values(route.Describe().Segments)))
@@ -228,6 +247,9 @@ func (h *travelHandlers) past(ctx context.Context, in *RouteChoice, r *historyRe
 	places, err := h.history.placesOf(ctx, r, queries)
 	if err != nil {
 		return nil, nil, err
+	}
+	if r.StepS > 0 && (r.ToMS-r.FromMS)/1000/r.StepS*int64(len(places)) > mostRouteAnswers {
+		return nil, nil, invalid("query.from_ms", "the route's %d segments have over %d steps in that period; give a shorter one", len(places), mostRouteAnswers)
 	}
 	placeOf := map[string]int{}
 	for i, p := range places {

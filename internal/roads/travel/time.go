@@ -12,8 +12,8 @@ import (
 const (
 	// A slow segment that takes longer than blockedS is more likely closed than passable.
 	blockedS = 300
-	// A street's queue that has cleared matters if it adds clearedS to the estimate.
-	clearedS = 45
+	// A queue that may be gone, or may be another road's, matters if it adds muchS to the estimate.
+	muchS = 45
 	// Traffic that is no faster than creepMPS stands.
 	creepMPS = 0.5
 )
@@ -76,6 +76,8 @@ func (r Roads) whyNoTime(s roads.Segment, t *Traffic, afterJam bool) string {
 		return api.TravelNoData
 	case t.State == Empty && afterJam: // An empty road behind a queue is more likely closed than free.
 		return api.TravelBlocked
+	case t.State == Mixed && !t.Evidence.Thin && r.costsMuch(s, t.MeanMPS):
+		return api.TravelMixed
 	case t.State != Measured:
 		return ""
 	case r.isImpassable(s, t.MeanMPS) && t.Evidence.Thin:
@@ -92,6 +94,10 @@ func (r Roads) whyNoTime(s roads.Segment, t *Traffic, afterJam bool) string {
 	return ""
 }
 
+func (r Roads) costsMuch(s roads.Segment, mps float64) bool {
+	return r.LengthM(s)/mps > r.LengthM(s)/r.FreeFlowMPS(s)+muchS
+}
+
 func (r Roads) isImpassable(s roads.Segment, mps float64) bool {
 	return mps < api.JamShare*r.FreeFlowMPS(s) && r.LengthM(s) > blockedS*mps
 }
@@ -103,7 +109,7 @@ func (r Roads) NeedsRecent(s roads.Segment, t *Traffic) bool {
 	} else if r.isFreeway(s) {
 		return min(t.MeanMPS, t.Recent[0].MPS) < r.SlowMPS(s)
 	}
-	return t.Recent[0].MPS <= creepMPS || r.LengthM(s)/t.MeanMPS > r.LengthM(s)/r.FreeFlowMPS(s)+clearedS
+	return t.Recent[0].MPS <= creepMPS || r.costsMuch(s, t.MeanMPS)
 }
 
 // standsNow reports whether the newest readings have stood for longer than a signal's red. The window's mean shows that minutes later.
@@ -137,5 +143,5 @@ func (r Roads) isChanging(s roads.Segment, t *Traffic) bool {
 	if r.isFreeway(s) {
 		return max(byWindow, byRecent) > max(1.5*min(byWindow, byRecent), min(byWindow, byRecent)+15)
 	}
-	return byWindow > 3*byRecent && byWindow > r.LengthM(s)/r.FreeFlowMPS(s)+clearedS
+	return byWindow > 3*byRecent && r.costsMuch(s, t.MeanMPS)
 }

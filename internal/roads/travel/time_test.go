@@ -21,6 +21,9 @@ func lately(t Traffic, speeds ...float64) Traffic {
 func TestABlockageAndItsEndGiveNoNumberWhileTheWindowsMeanLags(t *testing.T) {
 	town := newTown(t)
 	street, motorway := Route{town.WholeLeg(town.eastbound("a")), town.WholeLeg(town.eastbound("b"))}, Route{town.WholeLeg(town.eastbound("m0")), town.WholeLeg(town.eastbound("m1"))}
+	mixed := func(t Traffic) Traffic { t.State = Mixed; return t }
+	twoReds := dense(4)
+	twoReds.Recent = []Moment{{0, 0}, {10, 0}, {90, 0}, {100, 0}}
 	for _, c := range []struct {
 		name, want    string
 		route         Route
@@ -34,6 +37,9 @@ func TestABlockageAndItsEndGiveNoNumberWhileTheWindowsMeanLags(t *testing.T) {
 		{"moving again, while the mean is still a jam's", "changing a", street, lately(dense(1), 9, 9, 9, 9, 9, 9, 3), dense(10)},
 		{"a steady jam", "219 s, +180, 5.62", street, lately(dense(1), 1, 0, 2, 1, 0, 2, 1), dense(10)},
 		{"one car at a red", "few_readings a", street, trafficOf(300, 5, 0), dense(10)},
+		{"a queue that may be another road's", "mixed b", street, dense(10), mixed(dense(1))},
+		{"traffic that may be, and moves", "39 s, +0, 1", street, dense(10), mixed(dense(7))},
+		{"two reds with a silence between them", "69 s, +30, 1.77", street, twoReds, dense(10)},
 		{"an incomplete answer", "no_data b", street, dense(10), Traffic{}},
 		{"a queue that forms on a motorway", "changing m1", motorway, dense(30), lately(dense(20), 4, 4, 4, 5)},
 		{"a steady one", "117 s, +83, 3.5", motorway, dense(30), lately(dense(5), 4, 6, 5, 5)},

@@ -43,7 +43,8 @@ type State uint8
 
 const (
 	Unknown  State = iota // it is missing, incomplete or stale
-	Hidden                // its readings are withheld, or are mixed with another road's
+	Withheld              // it has too few readings to show them
+	Mixed                 // its readings may be another road's
 	Empty                 // it has none
 	Measured              // it has readings of its own
 )
@@ -53,7 +54,7 @@ type Traffic struct {
 	State State
 	Doubt []string // as in its answer
 
-	// If Measured.
+	// If Measured or Mixed.
 	Count, Standing uint64
 	Seconds         int     // of the window or step
 	MeanMPS         float64 // by time, which is the space-mean speed
@@ -73,7 +74,7 @@ type Moment struct {
 	MPS  float64
 }
 
-// TrafficOf takes a complete answer that is neither withheld nor mixed, over so many seconds.
+// TrafficOf takes a complete answer that is not withheld, over so many seconds.
 func TrafficOf(a *answer.Answer, evidence answer.Evidence, weight reading.Weight, seconds int) Traffic {
 	if a.Count == 0 {
 		return Traffic{State: Empty}
