@@ -85,5 +85,5 @@ type ReliabilityPeriod struct {
 	Days  string `json:"days" enum:"mon-fri,sat-sun"`
 	Hours string `json:"hours" enum:"6-10,10-16,16-20,6-20"`
 	TravelTimes
-	LOTTR *float64 `json:"lottr,omitempty" doc:"p80_s over p50_s."`
+	LOTTR *float64 `json:"lottr,omitempty" doc:"p80_s over p50_s, each to the nearest second."`
 }

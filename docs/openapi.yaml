@@ -4578,7 +4578,7 @@ components:
             - 6-20
           type: string
         lottr:
-          description: p80_s over p50_s.
+          description: p80_s over p50_s, each to the nearest second.
           format: double
           type:
             - number

@@ -71,7 +71,7 @@ A rule on bottlenecks therefore has one record. A test has queues come, move and
 It failed once. A change that can be made again from the answers was saved within 30 s, counted from when the owner made it. Seven owners in a row died younger than that, the checkpoint stood still, and a window was no longer kept.
 The receiver was told so, and no alert differed. The 30 s now count from the window, for all rules.
 
-Usual speeds are read for each hour, for all of a rule's places. Reading them only for the segments that are slow would scale further, but a third of a town's are, so nearly every window would have waited for the store.
+Usual speeds are read for each hour, for all of a rule's places. Reading them only for the segments that are slow would scale further, but in a town some new one is in nearly every window, which would then wait for the store.
 
 ## A month
 

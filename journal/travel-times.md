@@ -66,8 +66,8 @@ An end is a set of positions, so that a name, a junction of two dual carriageway
 
 ## The indices
 
-LOTTR is that of 23 CFR 490.511, for a route in place of a reporting segment, and with times to a tenth of a second. We wrote the definitions from memory and from a study's notes, and had no copy of the text at hand.
-That rule leaves out quarter hours without data. We count a blocked one as the slowest all the same: left out, it would make the worst roads look the most reliable.
+LOTTR is that of 23 CFR 490.511, for a route in place of a reporting segment. Section 490.509 forbids filling missing times, and allows leaving out a closed road's.
+We leave out a quarter hour without an estimate, but an estimate may itself fill up to half of its length: nearly every route in a town has some metres at a junction that are empty or mixed. We count a blocked one as the slowest: left out, it would make the worst roads look the most reliable.
 Free flow is at the limits. Other products take a high percentile of night-time speeds, which needs history, and would move the indices whenever it moved.
 
 ## Cost

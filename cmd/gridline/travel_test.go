@@ -45,7 +45,7 @@ func TestAnOfficeFindsItsMorningQueueAndWhatThatCostsARoute(t *testing.T) {
 	period := fmt.Sprintf(" --tz UTC --from %sT06:00 --to %sT10:00", monday.Format(time.DateOnly), monday.AddDate(0, 0, 1).Format(time.DateOnly))
 	for command, want := range map[string]string{
 		"travel quay hill":                             `(?s)^1368 m by Ring Road. It takes 55s at the limits.*estimates`,
-		"travel quay hill" + period:                    `mon-fri 6-10 +1m31s +37s +55s +3m21s +3m21s +1.67 +3.67 +3.67 +32 `,
+		"travel quay hill" + period:                    `mon-fri 6-10 +1m31s +37s +55s +3m21s +3m21s +1.67 +3.67 +3.65 +32 `,
 		"travel 5.1,52.1 5.11,52.1 --step 1h" + period: `(?s)^684 m.*07:00:00 +27s +0s +1.00.*08:00:00 +2m17s +1m49s +5.00`,
 		"bottlenecks" + period:                         `(?s)^1 bottleneck was found.\n.*Ring Road eastbound.* 2 +2h0m0s .* 07:00:00 +912 m +2m26s`,
 		"bottlenecks --hours 8-7" + period:             `^0 bottlenecks were found.\n$`,

@@ -39,8 +39,8 @@ func (route Route) Reliability(times []api.TravelTime, zone *time.Location) api.
 			continue
 		}
 		period := api.ReliabilityPeriod{Days: p.days, Hours: p.hours, TravelTimes: summarize(own, r.FreeFlowS)}
-		if period.P80S != nil && *period.P50S > 0 {
-			period.LOTTR = new(inHundredths(*period.P80S / *period.P50S))
+		if period.P80S != nil && math.Round(*period.P50S) > 0 { // The rule has whole seconds.
+			period.LOTTR = new(inHundredths(math.Round(*period.P80S) / math.Round(*period.P50S)))
 			worst = max(worst, *period.LOTTR)
 		}
 		r.Periods, allHaveOne = append(r.Periods, period), allHaveOne && period.LOTTR != nil
