@@ -5513,6 +5513,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -5557,6 +5559,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -5632,6 +5636,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -5708,6 +5714,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -5837,6 +5845,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -5986,6 +5996,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -6074,6 +6086,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -6171,6 +6185,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -6231,6 +6247,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -6310,6 +6328,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -6415,6 +6435,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -6459,6 +6481,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -6503,6 +6527,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -6598,6 +6624,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -6681,6 +6709,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -6811,6 +6841,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -6855,6 +6887,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -6934,6 +6968,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -7032,6 +7068,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -7130,6 +7168,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -7390,6 +7430,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -7516,6 +7558,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -7609,6 +7653,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -7677,6 +7723,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -7772,6 +7820,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -7855,6 +7905,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -7964,6 +8016,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -8065,6 +8119,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -8160,6 +8216,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -8256,6 +8314,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -8345,6 +8405,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -8389,6 +8451,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -8469,6 +8533,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -8636,6 +8702,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -8680,6 +8748,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -8726,6 +8796,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -8844,6 +8916,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -8888,6 +8962,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -8963,6 +9039,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -9028,6 +9106,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -9283,6 +9363,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -9357,6 +9439,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -9432,6 +9516,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -9507,6 +9593,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -9582,6 +9670,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -9657,6 +9747,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -9731,6 +9823,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -9807,6 +9901,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -9882,6 +9978,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -9926,6 +10024,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -10077,6 +10177,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -10171,6 +10273,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -10265,6 +10369,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -10349,6 +10455,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -10421,6 +10529,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -10539,6 +10649,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -10648,6 +10760,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -10794,6 +10908,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -10870,6 +10986,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -11101,6 +11219,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -11218,6 +11338,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -11364,6 +11486,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -11468,6 +11592,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -11639,6 +11765,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -11683,6 +11811,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -11728,6 +11858,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -11819,6 +11951,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -11900,6 +12034,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -11948,6 +12084,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -11992,6 +12130,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -12086,6 +12226,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -12130,6 +12272,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -12211,6 +12355,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:
@@ -12312,6 +12458,8 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Too Many Requests
+        "431":
+          description: The URL and the headers together are over 16 KiB. The reply is plain text.
         "500":
           content:
             application/problem+json:

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"reflect"
 	"slices"
@@ -142,9 +143,11 @@ func register[I, O any](rs *routes, o operation, handler func(context.Context, *
 		further, o.parameters = append(further, &revisionParameter), append(o.parameters, revisionParameter.Name)
 		refusals = append(refusals, http.StatusConflict)
 	}
+	replies := map[string]*huma.Response{"431": {Description: "The URL and the headers together are over 16 KiB. The reply is plain text."}}
+	maps.Copy(replies, o.replies)
 	huma.Register(rs.huma, huma.Operation{
 		Method: method, Path: path, OperationID: o.id, Summary: o.summary, Description: o.details, Parameters: further,
-		Errors: refusals, Responses: o.replies, MaxBodyBytes: o.maxBody, BodyReadTimeout: 30 * time.Second,
+		Errors: refusals, Responses: replies, MaxBodyBytes: o.maxBody, BodyReadTimeout: 30 * time.Second,
 		DefaultStatus: o.status, SkipValidateBody: o.unchecked, Security: []map[string][]string{{"token": o.right.Names()}},
 	}, func(ctx context.Context, in *I) (*O, error) {
 		err := reserve(ctx, heapBytes(reflect.ValueOf(in).Elem().FieldByName("Body")))

@@ -14,6 +14,8 @@ const (
 	blockedS = 300
 	// A queue that may be gone, or may be another road's, matters if it adds muchS to the estimate.
 	muchS = 45
+	// A segment that is shorter than shortM can be empty though traffic passes.
+	shortM = 50
 	// Traffic that is no faster than creepMPS stands.
 	creepMPS = 0.5
 )
@@ -45,7 +47,7 @@ func (route Route) Time(trafficOf func(leg int) Traffic) (t api.TravelTime) {
 			t.Reason, t.Segment = whyNot, leg.Roads.ID(leg.Segment)
 		}
 		if traffic.State != Measured {
-			seconds, afterJam = seconds+metres/freeMPS, false
+			seconds, afterJam = seconds+metres/freeMPS, afterJam && leg.Roads.LengthM(leg.Segment) < shortM
 			continue
 		}
 		seconds, withReadings = seconds+metres/traffic.MeanMPS, withReadings+metres
@@ -74,7 +76,7 @@ func (r Roads) whyNoTime(s roads.Segment, t *Traffic, afterJam bool) string {
 	switch {
 	case t.State == Unknown:
 		return api.TravelNoData
-	case t.State == Empty && afterJam: // An empty road behind a queue is more likely closed than free.
+	case t.State == Empty && afterJam && r.LengthM(s) >= shortM: // An empty road behind a queue is more likely closed than free.
 		return api.TravelBlocked
 	case t.State == Mixed && !t.Evidence.Thin && r.costsMuch(s, t.MeanMPS):
 		return api.TravelMixed

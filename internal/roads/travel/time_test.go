@@ -33,6 +33,7 @@ func TestABlockageAndItsEndGiveNoNumberWhileTheWindowsMeanLags(t *testing.T) {
 		{"at a red", "69 s, +30, 1.77", street, lately(dense(4), 0, 0, 0, 0, 0, 0, 0, 0, 8, 8, 8, 8), dense(10)},
 		{"standing for longer, while the mean is still fair", "blocked a", street, lately(dense(4), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 8, 8), dense(10)},
 		{"slow, and nothing gets past", "blocked b", street, dense(1), Traffic{State: Empty}},
+		{"slow, before a few metres without a reading", "211 s, +189, 9.59", Route{town.WholeLeg(town.eastbound("c")), town.WholeLeg(town.eastbound("stub"))}, dense(1), Traffic{State: Empty}},
 		{"standing", "blocked a", street, dense(0), dense(10)},
 		{"moving again, while the mean is still a jam's", "changing a", street, lately(dense(1), 9, 9, 9, 9, 9, 9, 3), dense(10)},
 		{"a steady jam", "219 s, +180, 5.62", street, lately(dense(1), 1, 0, 2, 1, 0, 2, 1), dense(10)},

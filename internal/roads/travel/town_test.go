@@ -16,6 +16,7 @@ import (
 //
 //	m0 to m3   A 1, one-way at 30 m/s, 500 m each from 0,1000 eastwards
 //	a, b, c    Main Street at 10 m/s, 200 m each from 0,0 eastwards
+//	stub       ten more metres of it
 //	quay       Quay, one-way at 10 m/s, from 100,0 to 100,300 and on to 500,300
 //	hill       Hill Road at 5 m/s, from 500,300 to 500,0
 func newTown(t *testing.T) Roads {
@@ -38,6 +39,7 @@ func newTown(t *testing.T) Roads {
 	add("c", "Main Street", "primary", 10, false, 390, 0, 500, 0, 600, 0)
 	add("quay", "Quay", "minor", 10, true, 100, 0, 100, 300, 500, 300)
 	add("hill", "Hill Road", "minor", 5, false, 500, 300, 500, 0)
+	add("stub", "Main Street", "primary", 10, true, 600, 0, 610, 0)
 	m, _, err := roads.NewMap(all, roads.Options{AccuracyM: 8})
 	if err != nil {
 		t.Fatal(err)
