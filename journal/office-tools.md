@@ -50,3 +50,20 @@ A match depends only on the streets within reach. So only the streets that share
 In the demo, on a busy machine, seven segments' last 30 s took 0.12 s, two segments' week 0.27 s, and all 228 segments' fortnight 3.1 s. The whole town as one polygon took 2.2 s.
 
 A question takes the newest map for all of its period. A cluster without an archive refuses it, since only the archive's reader can match readings outside the mergers.
+
+## On a million segments
+
+A grid of 500,000 two-way streets, with three million imported readings. The whole cluster and the broker shared four cores of a busy machine.
+
+| | s |
+|---|--:|
+| A question about one segment | 0.5 |
+| About 1,000, for three tags. Its 366 readings are those that awk finds in the file. | 0.8 |
+| About 8,834 | 2.7 |
+| About all, which is refused | 0.7 |
+| One window into Kafka, with its JSON made on one core | 7.5 and 8.2 |
+| The same on all cores, as it now is | 4.6 and 5.3 |
+| The same window into CSV | 0.9 |
+| Finding where the topic ends, and writing ten more | 0.13 |
+
+Most of the Kafka export's 9 s of CPU is probably the reflection of encoding/json. The gateway has a quicker encoder, but for its own events.

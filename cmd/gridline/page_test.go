@@ -216,6 +216,13 @@ func (v pageTest) followAQueryThatIsMadeAgain() {
 	v.sees("#readout", "^25th percentile.*readings")
 	check(v.t, v.apiClient.DeleteQuery(v.t.Context(), "again"))
 	v.sees("#detail", "again.* is not being watched")
+	q.Tags = []string{"550", "acme"}
+	put()
+	v.sees("#chosen-terms", "^Tagged 550 or acme")
+	v.sees("#readout", "had no tag")
+	check(v.t, v.apiClient.DeleteQuery(v.t.Context(), "again"))
+	v.sees("#detail", "again.* is not being watched")
+	q.Tags = nil
 
 	// No gateway has an answer of this one, so its chart comes from history.
 	q.WindowS, q.RefreshS = 900, 3600

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
+	"runtime"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
 // A Sink writes answers to a topic, as the API's JSON. A message's key is its query's id, and for a segment also a tab and its id.
@@ -47,19 +49,23 @@ func (s *Sink) Close() { s.producer.Close() }
 // Write returns once all replicas that are in step have the answers. It waits for as long as the brokers are down.
 // After an error the topic has each query's answers up to some point, and none beyond it.
 func (s *Sink) Write(ctx context.Context, answers []api.Answer) error {
+	const answersPerCore = 200
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	values := make([][]byte, len(answers))
+	parallel.ForChunked(min(1+len(answers)/answersPerCore, runtime.GOMAXPROCS(0)), len(answers), func(_, i int) {
+		var err error
+		if values[i], err = json.Marshal(&answers[i]); err != nil {
+			cancel(err)
+		}
+	})
 	for i := 0; i < len(answers) && ctx.Err() == nil; i++ {
 		a := &answers[i]
 		key := []byte(a.Query)
 		if a.Segment != "" {
 			key = append(append(key, '\t'), a.Segment...)
 		}
-		value, err := json.Marshal(a)
-		if err != nil {
-			return err
-		}
-		s.producer.Produce(ctx, &kgo.Record{Key: key, Value: value}, func(_ *kgo.Record, err error) {
+		s.producer.Produce(ctx, &kgo.Record{Key: key, Value: values[i]}, func(_ *kgo.Record, err error) {
 			if err != nil {
 				cancel(err)
 			}
