@@ -53,6 +53,8 @@ Being started empty is not taken for the operator's word, since a pod may have b
 The model (24 million states with a switch) finds eight planted bugs. It also refuted our first version of itself, in which a recorded second could be passed over:
 a reading that is older than the reach does not need the unused second, so only seconds beyond the record and the survivor's frames may be.
 
+The lab's first run of this broke its own check that all copies of a reading are told one age: the lost pair, or a borrower of whose loan only that knew, had told another. No node can know that age, so the check now allows it for readings from before a give-up. The simulation requires that all later copies agree.
+
 ## Volumes
 
 | evidence | |
@@ -63,3 +65,21 @@ a reading that is older than the reach does not need the unused second, so only 
 
 A process whose volume was taken away may still run, and a seal needs no sync. So the model has processes that go on without their disks. It finds no fault with three of them, and finds one as soon as such a process can sync.
 Our first run on real processes proved nothing: all its machines shared a kernel, whose lock on the folder showed the end. `--boot-id` is now part of that proof too.
+
+## Three zones, after all this
+
+Six machines with TLS, 12 stations and five coordinators, under the same feed. Several runs shared three cores. No checked answer was wrong, and there were no gaps.
+
+| scenario | windows | incomplete | readings left `unknown` | commands |
+|---|--:|--:|--:|--:|
+| Nothing happens | 7,969 | 0 | 0 | 0 |
+| Each machine restarts; also with new addresses and ids | 2,522; 1,430 | 0 | 0 | 12, which are the restarts |
+| A zone is dark; and one more machine restarts | 8,762; 15,340 | 0 | 0 | 0 |
+| A zone is lost, and its machines are replaced under new names | 5,980 | 0 | 0 | 2, once the new machines are started |
+| Nine machines, then three | 7,462 | 0 | 0 | 1, likewise |
+| Two machines are dark for 3 min, with a `late_s` of 5 min | 19,136 | 5,632 | 240, and 498 were late | 0 |
+| Their volumes move after a minute | 19,864 | 1,792, none after they started | 0 | 0 |
+| Copies of their files are started with the volumes' ids | 2,158 | 1,320, as they must be | 3,695 | 0 |
+| They are lost, and removed; or replaced | 11,466; 14,976 | 5,784; 6,024 | 0 | 1 |
+
+While two machines are dark, readings that are already 200 s late run out of a `late_s` of 300 s. The run with nine machines showed that `gridline machine` went on with a removed coordinator, which was mended.

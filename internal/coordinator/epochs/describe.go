@@ -194,14 +194,19 @@ func (g *group) describeDoubt(e *epoch.Epoch) string {
 
 // describeGivingUp names the command that would have an epoch's late readings taken again, if any would.
 func (g *group) describeGivingUp(e *epoch.Epoch) string {
-	var hosts []string
-	flag := "--replaced"
+	var down, replaced []string
 	for seat, p := range e.Members {
-		if member := g.Registry.ByID[p.Station]; member != nil && e.NeedsWordOn(seat) {
-			if hosts = append(hosts, member.Machine); !g.isHeard(p.Station) {
-				flag = "--lost"
-			}
+		switch member := g.Registry.ByID[p.Station]; {
+		case member == nil || !e.NeedsWordOn(seat):
+		case g.isHeard(p.Station):
+			replaced = append(replaced, member.Machine)
+		default:
+			down = append(down, member.Machine)
 		}
+	}
+	flag, hosts := "--lost", down // That would also remove a machine which runs, so those are named afterwards.
+	if down == nil {
+		flag, hosts = "--replaced", replaced
 	}
 	if hosts == nil || !e.Waits() || !e.LastUnused || (e.End+e.LateS).Millis() < g.millis(g.now) {
 		return ""

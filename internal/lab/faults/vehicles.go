@@ -94,7 +94,10 @@ func (v *vehicles) fill(batch *load.StationSecond) {
 
 func (v *vehicles) recordStatuses(batch *load.StationSecond) {
 	for i, replies := range batch.Statuses {
-		if replies&acks.TwoAges != 0 {
+		if replies&acks.TwoAges != 0 && batch.Readings[i].Time < v.givenUpMS.Load() && !replies.Has(client.Late) {
+			v.recordAck(batch.Readings[i], client.Unknown) // See there.
+			continue
+		} else if replies&acks.TwoAges != 0 {
 			v.run.violation(audit.Contradiction, "the reading at %d was called %v", batch.Readings[i].Time, replies)
 		}
 		for outcome := range client.Shed + 1 {

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -23,6 +24,14 @@ import (
 // mayBeTakenAgain reports whether a status may be of a second copy, which no complete answer counts.
 func (c *cluster) mayBeTakenAgain(r reading.Reading, status reading.Status) bool {
 	return c.givenUp.From <= r.Second() && r.Second() <= c.givenUp.Through && r.Second()+status.Age() > c.givenUp.Through
+}
+
+// noteTakenAgain requires all senders of such a copy to be told the same.
+func (c *cluster) noteTakenAgain(r reading.Reading, status reading.Status) {
+	c.tally["readings taken after a give-up"]++
+	if c.takenAgain[r] = cmp.Or(c.takenAgain[r], status); c.takenAgain[r] != status {
+		c.violation("a reading of %.3f is taken again twice", at(r.Time))
+	}
 }
 
 // beginLateFeed starts a city of at least six stations with a long late_s, and returns a query over all of it.
@@ -101,7 +110,8 @@ func TestLateReadingsAreTakenOnceLostMachinesAreGivenUp(t *testing.T) {
 			}
 			return &plan.Grouping{Groups: []plan.WantedGroup{{ID: 50, New: true, Writer: moveTo.self.Station, Shards: []city.ShardID{c.city.Shard(0)}}}, Placed: true}
 		}
-		c.beginLateFeed(300, 20)
+		c.takenAgain = map[reading.Reading]reading.Status{}
+		c.beginLateFeed(170, 20)
 		c.Run(40 * s)
 		lostAt := c.Second()
 		pair := c.losePair()
@@ -111,7 +121,7 @@ func TestLateReadingsAreTakenOnceLostMachinesAreGivenUp(t *testing.T) {
 			if e.End-1 <= e.Ceilings.Short { // The pair seldom hears of the last grant, so no answer would show this.
 				c.violation("the pair of epoch %v may have used its last second", e.ID)
 			}
-			c.givenUp = view.Span{From: lostAt - 300, Through: max(c.givenUp.Through, e.End-1)}
+			c.givenUp = view.Span{From: lostAt - 170, Through: max(c.givenUp.Through, e.End-1)}
 		}
 		if c.disksLost = true; c.seed%5 < 2 { // The new home must then ask the group that is in doubt.
 			moveTo = survivor
@@ -155,6 +165,7 @@ func TestLateReadingsAreTakenOnceLostMachinesAreGivenUp(t *testing.T) {
 		q := c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 60, RefreshS: 1, PatienceS: new(3.0), GraceMS: int(c.times().GraceMS(c.Second() - lostAt - 35))}, lostAt+30)
 		c.Run(8 * s)
 		c.demandComplete(c.Second() - 5)
+		c.Run(time.Duration(lostAt+180-c.Second()) * s) // Senders then ask once more, and what was saved must not be late.
 		c.audit()
 		for _, sub := range c.subscribers {
 			if got := sub.got[q]; sub.subscribesTo(q) && (len(got) == 0 || got[0].Status != api.Incomplete) {

@@ -65,6 +65,7 @@ type lateSenders struct {
 	raisedTo     reading.Second // the greatest that was acknowledged
 	lateness     reading.Second // if it is not 0, no sender is later than this
 	givenUp      view.Span      // the readings of these seconds may be taken again
+	takenAgain   map[reading.Reading]reading.Status
 	sent         []reading.Reading
 	fates        map[reading.Reading]*fate
 	delayed      map[cellSecond]seenDelayed // by second of arrival
@@ -191,7 +192,7 @@ func (c *cluster) takeLastAcks(from *machine, batch []reading.Reading, statuses 
 // noteAck puts a status in the record.
 func (c *cluster) noteAck(from *machine, r reading.Reading, status reading.Status) {
 	if status.Plain() == reading.Saved && c.mayBeTakenAgain(r, status) { // Its first copy may have been told another age.
-		c.tally["readings taken after a give-up"]++
+		c.noteTakenAgain(r, status)
 	} else if c.wrongClock == nil {
 		c.record.AckAt(r, status, c.Millis()+clockSpread.Milliseconds())
 	} else { // A writer whose clock is ahead has sealed seconds that are yet to come.

@@ -131,6 +131,7 @@ var replicationBugs = map[string][]mutants.Bug{
 	},
 	"TakenOnceLostMachinesAreGivenUp": {
 		bug("the-last-second-in-doubt-is-used", "coordinator/epochs", "first += unused", "first -= unused"),
+		bug("a-lost-reading-is-called-late", "station", "tooLate = reading.Unknown", "tooLate = reading.Late"),
 		bug("an-epoch-that-was-given-up-is-closed", "model/epoch", "now int64) (changed bool, wait Wait) {", "defer func(was bool) { e.GivenUp = was }(e.GivenUp); e.GivenUp = false"),
 	},
 	"DoubtReachesBackOnlyAsFarAsReadingsAreLate": {
