@@ -111,6 +111,8 @@ func TestLateReadingsAreTakenOnceLostMachinesAreGivenUp(t *testing.T) {
 			return &plan.Grouping{Groups: []plan.WantedGroup{{ID: 50, New: true, Writer: moveTo.self.Station, Shards: []city.ShardID{c.city.Shard(0)}}}, Placed: true}
 		}
 		c.takenAgain = map[reading.Reading]reading.Status{}
+		c.city.ArchiveDays = 1
+		c.useStore()
 		c.beginLateFeed(170, 20)
 		c.Run(40 * s)
 		lostAt := c.Second()
@@ -166,6 +168,9 @@ func TestLateReadingsAreTakenOnceLostMachinesAreGivenUp(t *testing.T) {
 		c.Run(8 * s)
 		c.demandComplete(c.Second() - 5)
 		c.Run(time.Duration(lostAt+180-c.Second()) * s) // Senders then ask once more, and what was saved must not be late.
+		if before := c.view.Cluster.Archive.Before; before < c.Second()-60 {
+			c.violation("the archive has got only to %.0f", atSecond(before))
+		}
 		c.audit()
 		for _, sub := range c.subscribers {
 			if got := sub.got[q]; sub.subscribesTo(q) && (len(got) == 0 || got[0].Status != api.Incomplete) {
@@ -231,13 +236,18 @@ func TestOldReadingsCountOnceThroughAnyFaults(t *testing.T) {
 	}, nil)
 }
 
-// moveVolumes starts some members on other machines. Their processes are cut off together, and go on. With copies, so do their disks.
-func (c *cluster) moveVolumes(members int, copies bool) {
+// nameVolumes starts a cluster whose stations state their volumes' ids.
+func (c *cluster) nameVolumes() {
 	for i, m := range c.all(view.Station) {
 		m.volume = uint64(1 + i)
 	}
 	c.settle()
 	c.Run(c.Between(2*s, 6*s))
+}
+
+// moveVolumes starts some members on other machines. Their processes are cut off together, and go on. With copies, so do their disks.
+func (c *cluster) moveVolumes(members int, copies bool) {
+	c.nameVolumes()
 	moved := c.someMembers()[:members]
 	c.announce("the volumes of %v move; as copies: %v", names(moved...), copies)
 	sim.Isolate(hostsOf(moved)...)
@@ -259,10 +269,34 @@ func (c *cluster) moveVolumes(members int, copies bool) {
 	}
 }
 
+// volumesFollowTheirCopies starts two dead members on copies, and later on their own volumes.
+func (c *cluster) volumesFollowTheirCopies() {
+	c.nameVolumes()
+	pair, diedAt := c.someMembers()[:2], c.Second()
+	c.powerOff(pair...)
+	volumes := []*memdisk.Disk{pair[0].disk, pair[1].disk}
+	for _, m := range pair {
+		m.volume += 100
+		c.startOn(m, m.Name+"'", c.copyOfFolder(m))
+	}
+	c.Run(25 * s)
+	c.powerOff(pair...)
+	c.disksLost = true
+	for i, m := range pair {
+		m.volume -= 100
+		c.startOn(m, m.Name+"''", volumes[i])
+	}
+	c.Run(15 * s)
+	for second := diedAt - 3; second < diedAt+10 && c.city.RetentionS > 60; second++ {
+		c.demandComplete(second)
+	}
+}
+
 func TestVolumesThatMoveSettleTheirDoubt(t *testing.T) {
 	checkCountsOfEach(t, 6, map[string]func(*cluster){
 		"two":            func(c *cluster) { c.moveVolumes(2, false) },
 		"three":          func(c *cluster) { c.moveVolumes(3, false) },
+		"after copies":   (*cluster).volumesFollowTheirCopies,
 		"but not copies": func(c *cluster) { c.disksLost = true; c.moveVolumes(2, true); c.Run(10 * time.Second) },
 	})
 }

@@ -211,7 +211,7 @@ func (a *Archiver) check() {
 	})
 }
 
-// read gets a piece's block. It does without a frame only after the retention, when no epoch that bears on it can still be closed,
+// read gets a piece's block. It does without a frame that was given up at once, and without any other only after the retention, when no epoch that bears on it can still be closed,
 // and every station that could have it says that it neither has it nor is going to make it.
 // The home's own seals must show that the retention has passed, since stations also lack the frames that are yet to be made.
 func (a *Archiver) read(now node.Now, p *piece) {
@@ -226,6 +226,8 @@ func (a *Archiver) read(now node.Now, p *piece) {
 			p.block = r.Block
 		case p.again: // The next search finds it again.
 			a.drop(p)
+		case r.GivenUp:
+			p.block, p.lostAt = r.Block, a.newest
 		case p.lostAt != 0 && a.newest >= p.lostAt+sureLoss && min(a.newest, a.Source.Fetcher.Newest(p.Home)) >= p.To+a.View.City.Schedule.Retention():
 			a.Log.Error("no station has some frames, so the archive records them as missing", "station", p.Home, "from", p.From, "to", p.To)
 			p.block = r.Block

@@ -59,6 +59,8 @@ type Result struct {
 	Unheard []city.StationID
 	// MayCome says that some of what is missing is yet to be made, or belongs to an epoch that is yet to be closed.
 	MayCome bool
+	// GivenUp says that all that is missing is of seconds that an operator has given up.
+	GivenUp bool
 	// Sketched stands for further readings of the block. There is none without a book.
 	Sketched []Sketched
 }
@@ -132,7 +134,7 @@ func (s *Source) lookFor(now node.Now, n *need, group city.StationID) {
 		s.offer(now, n, f.Frame)
 	}
 	s.offerIfClosed(now, n, group)
-	if len(n.MissingFrom(group)) > 0 {
+	if len(n.MissingFrom(group)) > 0 && !s.isGivenUp(group, n.arrival) {
 		s.Fetcher.Ask(now, group, n.job.Priority, n)
 	}
 }
@@ -208,7 +210,7 @@ func (s *Source) Advance(now node.Now) {
 				s.offerIfClosed(now, n, group)
 			}
 		}
-		return j.open == 0 || now.Mono-j.progressAt >= j.Patience || j.denied && len(s.unheard(j)) == 0
+		return j.open == 0 || now.Mono-j.progressAt >= j.Patience || j.denied && len(s.unheard(j)) == 0 || s.lacksOnlyGivenUp(j)
 	})
 }
 
@@ -218,7 +220,7 @@ func (s *Source) EndAll() { s.endJobs(func(*job) bool { return true }) }
 func (s *Source) endJobs(over func(*job) bool) {
 	s.jobs = slices.DeleteFunc(s.jobs, func(j *job) bool {
 		if j.ended = over(j); j.ended {
-			r := Result{Unheard: s.unheard(j), MayCome: s.mayCome(j)}
+			r := Result{Unheard: s.unheard(j), MayCome: s.mayCome(j), GivenUp: j.open > 0 && s.lacksOnlyGivenUp(j)}
 			for n := range j.unmet {
 				n.oldestMissing = s.oldestMissing(n)
 			}
@@ -235,7 +237,9 @@ func (s *Source) unheard(j *job) (stations []city.StationID) {
 	for n := range j.unmet {
 		var groups []city.StationID
 		for gap := range n.coverage.Gaps {
-			groups = append(groups, gap.To)
+			if !s.isGivenUp(gap.To, n.arrival) {
+				groups = append(groups, gap.To)
+			}
 		}
 		for _, group := range slices.Compact(groups) {
 			for _, id := range s.Fetcher.Holders(group) {
@@ -257,6 +261,22 @@ func (s *Source) mayCome(j *job) bool {
 		}
 	}
 	return false
+}
+
+func (s *Source) isGivenUp(group city.GroupID, arrival reading.Second) bool {
+	doubt, _ := epoch.DoubtAt(s.View.Groups[group].Epochs, arrival)
+	return doubt.GivenUp
+}
+
+func (s *Source) lacksOnlyGivenUp(j *job) bool {
+	for n := range j.unmet {
+		for gap := range n.coverage.Gaps {
+			if !s.isGivenUp(gap.To, n.arrival) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // oldestMissing returns the oldest second of which the homes' missing frames may have readings, or 0.
