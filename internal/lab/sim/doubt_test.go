@@ -155,6 +155,7 @@ func TestLateReadingsAreTakenOnceLostMachinesAreGivenUp(t *testing.T) {
 			}
 		}
 		c.Run(10 * s)
+		archivable := c.Second() - 10 // To stop both replacements puts later seconds in doubt.
 		if c.seed%4 < 2 {
 			c.announce("the lost machines return after all")
 			for i, m := range pair {
@@ -168,7 +169,7 @@ func TestLateReadingsAreTakenOnceLostMachinesAreGivenUp(t *testing.T) {
 		c.Run(8 * s)
 		c.demandComplete(c.Second() - 5)
 		c.Run(time.Duration(lostAt+180-c.Second()) * s) // Senders then ask once more, and what was saved must not be late.
-		if before := c.view.Cluster.Archive.Before; before < c.Second()-60 {
+		if before := c.view.Cluster.Archive.Before; before < archivable/binS*binS {
 			c.violation("the archive has got only to %.0f", atSecond(before))
 		}
 		c.audit()
