@@ -515,6 +515,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Late answers
 
+- [Windows over an outage wait for a shard's move](an-outage-during-a-move-waits-for-the-move.md) **Open.**
 - [With a long first grace, each resolution reached Alertmanager 10 or 20 s late](a-long-grace-held-resolutions-back.md)
 - [Shedding outlasts a cut by 10 s](shedding-outlasts-a-cut.md)
 - [A rule was judged by a query that had been changed](a-rule-was-judged-by-an-old-query.md)

@@ -127,7 +127,7 @@ var replicationBugs = map[string][]mutants.Bug{
 		bug("the-new-home-is-not-told", "station", "func (w *writer) tellReleased(now node.Now) {", "return"),
 	},
 	"LateReadingsCountOnceWhileShardsMove": {
-		bug("a-former-home-is-not-asked", "station", "func (j *judge) newQuestions(q *delayedBatch) questions {", "return questions{judge: j, batch: q}"),
+		bug("a-former-home-is-not-asked", "station", "func (g *group) lastMove(in *ledger.Second) (end reading.Second) {", "return 0;"),
 	},
 	"TakenOnceLostMachinesAreGivenUp": {
 		bug("the-last-second-in-doubt-is-used", "coordinator/epochs", "first += unused", "first -= unused"),
