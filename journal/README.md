@@ -34,6 +34,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Untidy and late feeds](untidy-feeds.md) | A sweep 150 ms before the seal, two rounds for a short grace, arrivals that are the log's entries, and less work between a seal and its answers. |
 | [Delayed readings at the stations](delayed-readings.md) | In 0.9.0 they were sorted on disk, and rid of repeats when their grace ended. |
 | [Repeats on arrival](repeats-on-arrival.md) | The writer drops repeats by an exact index before it logs them. That writes three fifths of the bytes, in twice the memory. Cities without a `late_s` keep no arrivals. |
+| [What a late feed costs a hub](late-hubs.md) | Fetches are cut from compressed frames, the index has slots and filters, and a second closes at its last commit. The aims for bytes are missed. |
 | [Filling windows from history](history.md) | Old seconds take the way of live ones, and stations thin them for a lone query. |
 | [The archive of readings](archive.md) | Mergers write one file for each station and span of due time, under a name that makes a repeat harmless. One committed second tells the stations what to keep. |
 | [Months of history](bins.md) | A query sums its own panes into bins, and mergers compare the store with what it should hold. An eighth of the bound is kept for rounding bins. |

@@ -102,5 +102,6 @@ A frame in memory grows from 6 to 8 bytes a reading, unless its feed states head
 Two costs were not foreseen. A compressed share with attributes spent five bytes on its length, which is much where a cell has ten readings: its flags are now in the low bits.
 And a compact frame carried every reading's cohort. It now leaves out those of a cell whose queries all have over 512 readings in that home alone, which changes no pane.
 
-That helps little among 5,000 queries, since nearly every cell is at the edge of one. **A narrow link to the centre must be about half as wide again for them.**
+That helped little among 5,000 queries, since nearly every cell is at the edge of one. So it is now decided for each *face*, the readings of a cell that lie in the same queries, from each query's exact count in the home.
+The compact frames of `city` fell from 23.8 to 19.7 Mbit/s, and the dense ones from 28.5 to 21.0, with the same panes. **A narrow link must still be about a fifth wider than without cohorts.**
 A merger could tell stations which queries are busy over all homes. That was not built: while such an order is out of date, a street that has emptied would be judged without cohorts.
