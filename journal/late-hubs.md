@@ -5,6 +5,25 @@ This is the search for that work, and for the time between the end of the grace 
 
 Unless a table says otherwise, times are single runs on a 32-core AMD EPYC of which others kept 8 to 20 cores busy. Trust the bytes, and the shares within one profile.
 
+## The result
+
+A quiet machine of 32 cores, with e78f0316 and 6dd148df in turn. The later one also has that day's work on mergers and routers. No checked answer was wrong.
+There were three runs of each. The host withheld most of the cores during the first of each, which gave no report, and some during the next of e78f0316, which is marked.
+
+| | before | after | aim |
+|---|--:|--:|--:|
+| `depot --seconds 80`: p99, ms | never\*, 667 | 578, 575 | 550 |
+| Acknowledgements' p99 | 26,100\*, 618 | 595, 577 | 650 |
+| Stations' cores | 3.48\*, 2.07 | 1.87, 1.92 | 1.5 |
+| All cores | 8.71\*, 5.93 | 4.64, 4.81 | 2.5 |
+| Stations' memory, GB | 6.3\*, 5.4 | 3.2, 3.2 | |
+| Bytes written | 65\*, 64 | 68, 80 | 50 |
+| Bytes sent | 64\*, 63 | 65, 66 | 35 |
+| `backhaul --seconds 24`: p99 | 1,180\*, 1,020 | 890, 927 | 900 |
+| Its stations' cores | 6.8\*, 6.7 | 7.1, 6.9 | |
+
+So short a run flatters the earlier program, whose index reaches the disk only after 80 s. The later one's does after 38 s, which is why it writes more here. The stations are still three times above their roofline, and their profile is flat.
+
 ## The roofline
 
 For 2 million readings a second, two thirds of them delayed. *Computed* from the unit costs of [the stations' CPU](station-cpu.md).
