@@ -57,16 +57,23 @@ func speedOf(cmps float64) reading.Speed {
 	return reading.Speed(min(max(math.Round(cmps), 0), float64(reading.MaxSpeed)))
 }
 
+// countedByEmpty is how many vehicles leave so many cohorts empty.
+var countedByEmpty = func() (counted [reading.NumCohorts + 1]float64) {
+	for empty := range counted {
+		counted[empty] = math.Log(float64(max(empty, 1))/reading.NumCohorts) / math.Log(1-1.0/reading.NumCohorts)
+	}
+	return counted
+}()
+
 // vehiclesIn goes by how many cohorts are empty, as linear counting does. Once nearly none is, it goes by how even their counts are.
 func vehiclesIn(counts *[reading.NumCohorts]float64) float64 {
-	const cohorts = reading.NumCohorts
-	empty := 0.0
+	empty := 0
 	for _, n := range counts {
 		if n == 0 {
 			empty++
 		}
 	}
-	counted := math.Log(max(empty, 1)/cohorts) / math.Log(1-1.0/cohorts)
+	counted := countedByEmpty[empty]
 	if empty > 0 {
 		return counted
 	}

@@ -109,10 +109,15 @@ func (a *Atlas) FactsOf(c *Conditions, s roads.Segment) (sum CellFacts) {
 	if len(cells) == 0 {
 		return sum
 	}
+	normal := true
 	for i := 0; c.places != nil && i < len(cells); i++ {
 		if place := c.places[cells[i]]; place > 0 {
 			sum.add(&c.cells[place-1])
+			normal = false
 		}
+	}
+	if normal {
+		return c.Everywhere
 	}
 	sum.Unobserved, sum.Missing = sum.Unobserved/float64(len(cells)), sum.Missing/float64(len(cells))
 	sum.add(&c.Everywhere)
