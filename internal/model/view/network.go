@@ -62,8 +62,8 @@ func (n Network) From(q *Query, start reading.Second) []NetworkVersion {
 
 // MergerBytes estimates what a query on this version takes at a merger, with two readings a second on each segment.
 func (v NetworkVersion) MergerBytes(q *Spec) int {
-	const perSegment = 600
-	return v.MatcherBytes + v.Segments*(perSegment+q.Window*5/6)
+	const perSegment = 750
+	return v.MatcherBytes + v.Segments*(perSegment+(q.Window+int(q.Delay))*5/6)
 }
 
 // TableBytes is the most that the answers to one window of a query take at a gateway.
