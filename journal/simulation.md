@@ -134,3 +134,6 @@ its uplink is really limited), and anything that needs size. It keeps within wha
 Seed 570 with the archive lacked one second of a group for good, and we asked whether a surviving log could have made it again. We replayed it, and printed each log's entries whenever its station rebuilt frames.
 The second was saved by station 1 and by a process of station 4 whose disk had been left behind for a copy. The close sent station 3 the seal and no entries, as it does for sealed seconds. Station 1 made the frame at 11.2 s.
 Station 3 was deaf for most of the next four seconds, station 4 lost its file of frames, and station 1 was lost at 15.3 s. No log of the other two ever had the second. So the group had two bad disks before either was mended, which is beyond the fault model.
+
+Seed 87 of the general test was such a loss too, which the excuse missed. Stations 5 and 0 alone synced the logs with which two epochs closed. Within 1.4 s station 0 lost its digests and its frames, and station 5 was lost before it had stored those frames.
+Station 1 had entries of three of the six seconds, but no seal of them, and its log did not lead to the record. So nothing could prove a frame of its making. The excuse looked for the frame on the lost disk. It now also takes a close whose only holders were those two, for the seconds after the lost disk's last frame.

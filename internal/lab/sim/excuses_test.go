@@ -90,7 +90,8 @@ func (c *cluster) excuseLostFrames(doubt excuse) {
 }
 
 // excuseFramesOnLostDisks excuses what two disks of one epoch took with them, which is beyond the fault model: a station was lost for good while
-// another member had yet to catch up after a loss of data. The frame must be on the lost station's disk, and on no other.
+// another member had yet to catch up after a loss of data. The frame must be on no disk that is left.
+// The lost station must have had it, or else a close must have made it from a log that only those two had synced.
 func (c *cluster) excuseFramesOnLostDisks() {
 	for _, m := range c.lostMachines() {
 		if m.self.Role != view.Station || m.besides == nil || m.besides == m {
@@ -102,13 +103,38 @@ func (c *cluster) excuseFramesOnLostDisks() {
 				if e.Seat(m.self.Station) < 0 || e.Seat(m.besides.self.Station) < 0 {
 					continue
 				}
+				holders := c.closedBy[e.Record]
+				onlyInTheirLogs := e.Closed && slices.Contains(holders, m.Name) && !slices.ContainsFunc(holders, func(name string) bool { return name != m.Name && name != m.besides.Name })
 				for second := e.First; e.First != 0 && second <= e.Record.Second; second++ {
 					has := func(st *framestore.Store) bool { return st.Has(framestore.Series{Group: id}, second) }
-					if has(gone) && !slices.ContainsFunc(left, has) {
+					if (has(gone) || onlyInTheirLogs && second > newestOn(gone, id, &e)) && !slices.ContainsFunc(left, has) {
 						c.allow(excuse{id, second, second + 1, fmt.Sprintf("the loss of %s, with the only copy that the bad disk of %s had left", m.Name, m.besides.Name)})
 					}
 				}
 			}
+		}
+	}
+}
+
+// newestOn returns the newest of an epoch's recorded seconds of which a store has the frame, or 0.
+func newestOn(st *framestore.Store, group city.StationID, e *epoch.Epoch) reading.Second {
+	for second := e.Record.Second; second >= e.First; second-- {
+		if st.Has(framestore.Series{Group: group}, second) {
+			return second
+		}
+	}
+	return 0
+}
+
+func (c *cluster) observeCloses(from string, status *epoch.Status) {
+	if status == nil {
+		return
+	} else if c.closedBy == nil {
+		c.closedBy = map[epoch.Link][]string{}
+	}
+	for _, r := range status.Reports {
+		if ev := r.Evidence; ev != nil && ev.Final != (epoch.Link{}) && !slices.Contains(c.closedBy[ev.Final], from) {
+			c.closedBy[ev.Final] = append(c.closedBy[ev.Final], from)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -31,7 +32,8 @@ type observer struct {
 	shares            map[cellSecond][]seenShare
 	unobserved        map[shareSecond]bool
 	speculativeFrames map[uint64]*form.Frame
-	completeFrom      reading.Second // earlier seconds may have been on disks that the scenario has destroyed
+	completeFrom      reading.Second          // earlier seconds may have been on disks that the scenario has destroyed
+	closedBy          map[epoch.Link][]string // the stations that have synced a log for a close, by the link that it leads to
 	excuses           []excuse
 
 	mayBeIncomplete func(*query) bool // whether a query's answers may be incomplete; nil allows it for all
@@ -86,6 +88,7 @@ func (c *cluster) observe(from, to string, m wire.Message) {
 			c.observeUpdate(c.withQueries(m, to), c.machine(to).self.Role)
 		}
 	case *wire.Heartbeat:
+		c.observeCloses(from, m.Epochs)
 		if m.Station != nil {
 			c.observeLoad(m.Station)
 		}
