@@ -3,7 +3,7 @@
 import { change, pathOf } from "./api.js";
 import { $, attempt, h, narrow, show } from "./dom.js";
 import { counted, duration, lacksInWords, length } from "./format.js";
-import { placeOf } from "./map.js";
+import { bboxOf, placeOf } from "./map.js";
 import { alerts, loadAlerts, reachable, signal, unit, view, watch, zone } from "./state.js";
 import { dateOf, dayName, minuteOf } from "./time.js";
 import { follow, lastDays, networkQuery, pathOnNetwork } from "./travel.js";
@@ -12,14 +12,21 @@ const QUEUE = "#7a1710";
 
 export function startBottlenecks(map) {
   const days = signal(0);
-  $("bottleneck-days").onchange = ({ target }) => days.set(Number(target.value));
-  const told = follow([days], () => ({
-    key: JSON.stringify([networkQuery.value, days.value]), path: pathOnNetwork("bottlenecks", days.value ? lastDays(days.value) : {}), everyMS: days.value ? 300_000 : 5000,
+  const box = signal(); // the part of the map to which a period is narrowed, if the whole network has too much history
+  $("bottleneck-days").onchange = ({ target }) => {
+    box.set(undefined);
+    days.set(Number(target.value));
+  };
+  const told = follow([days, box], () => ({
+    key: JSON.stringify([networkQuery.value, days.value, box.value]), everyMS: days.value ? 300_000 : 5000,
+    path: pathOnNetwork("bottlenecks", { ...(days.value && lastDays(days.value)), ...(box.value && { bbox: box.value }) }),
   }));
+  const narrowing = () => (box.value || (days.value > 0 && told.value?.status === 422)) &&
+    h("button.quiet", { onclick: () => box.set(bboxOf(map.getBounds())) }, box.value ? "Rank what the map shows now" : "Rank what the map shows");
   const drawn = L.layerGroup().addTo(map);
   watch([told, reachable, unit, zone, view], () => {
     const list = (reachable.value && told.value?.bottlenecks) || [];
-    show($("bottleneck-note"), reachable.value ? summary(told.value) : "Unknown until Gridline answers again.");
+    show($("bottleneck-note"), reachable.value ? [box.value && "In a part of the map: ", summary(told.value), " ", narrowing()] : "Unknown until Gridline answers again.");
     show($("bottleneck-list"), list.map((bottleneck, i) => row(map, bottleneck, i + 1)));
     drawn.clearLayers();
     list.forEach(({ lines }, i) => {
@@ -35,11 +42,12 @@ export function startBottlenecks(map) {
 }
 
 function summary(told) {
+  if (told?.status === 422 && told.error.includes("bbox")) return "That is too much history to rank at once. Zoom in, or choose a shorter period.";
   if (!told || told.error) return told?.error ?? (networkQuery.value === null ? "" : "Loading…");
   const { total, bottlenecks, covered } = told;
-  if (covered === 0) return "There is no data.";
+  if (covered === 0 && total === 0) return "There is no data.";
   const found = total === 0 ? "None was found." : `${counted(total, "bottleneck")}${total > bottlenecks.length ? `, of which these are the worst` : ""}, by the time that is lost.`;
-  return covered < 1 ? `${found} Only ${Math.floor(100 * covered)}% of the data is there, so there may be more.` : found;
+  return covered < 1 ? `${found} ${covered < 0.01 ? "Under 1" : `Only ${Math.floor(100 * covered)}`}% of the data is there, so there may be more.` : found;
 }
 
 function row(map, { name, lines, length_m, delay_s, blocked, start_ms, duration_s, at_least, events, doubt }, rank) {

@@ -36,7 +36,7 @@ export function follow(signals, wanted) {
     if (key !== asked?.key) told.set((asked = undefined));
     if (!key || (asked && performance.now() < asked.dueAt)) return;
     const mine = (asked = { key, dueAt: Infinity });
-    const reply = await get(path, everyMS < HISTORY_MS ? 10_000 : HISTORY_MS).catch((error) => ({ error: error.message }));
+    const reply = await get(path, everyMS < HISTORY_MS ? 10_000 : HISTORY_MS).catch((error) => ({ error: error.message, status: error.status }));
     mine.dueAt = performance.now() + (reply.error ? 5000 : everyMS);
     if (mine === asked) told.set(reply);
   };
