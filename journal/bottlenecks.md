@@ -80,8 +80,31 @@ A second reader that gave totals alone would have had to repeat its rules for co
 
 ## The result
 
-RESULT
+`roads live` lays 24 regions side by side on a real cluster, with every setting at its default, and replays a punctual thin feed in real time. Each region has a blocked lane, and a quarter hour of the town or of Helsinki.
+The seeds are new: lane and town 31, and centre 21. The time runs until the webhook is called. Eight blockages are each drawn three times.
+
+| | aim | |
+|---|---|---|
+| Alerts within 120 s of the first slow reading | all | **20 of 24.** The median is 55 s, and the others took 130, 153, 169 and 270 s. None was missed or repeated. |
+| First in the region's ranking, of 1,125 looks between the alert and the blockage's end | always | **87%.** It was second or third in 12%, all beside the town at its peaks, and not listed in 1.4%. |
+| False alerts in 4.4 hours of the towns | at most 4 | None. The town had nine alerts for real queues, and Helsinki none. |
+
+**So the first two aims are missed in part.** A blockage that comes with a gap in the reporting vehicles waits for its second one. A late feed adds its lateness, which was not tried.
+Without a cluster, with ten draws, 63 of 80 alert within 120 s, and the town has 0.08 false alerts an hour, among 2.6. On a dense feed 6 of 8 do, since the first slow reading then comes at once.
+A dense feed found 5 of 8 blocked streets with seed 31, and all 8 with seed 41, after about 200 s. We did not find out why the three were missed. It also raised five alerts an hour on the motorway's scene, nearly all for real queues.
+
+SECOND
 
 ## Cost
 
-COST
+The conditions are those of [travel times](travel-times.md#cost).
+
+| seconds | town: command | page | nation: command | Python | page |
+|---|--:|--:|--:|--:|--:|
+| now | 0.08 | | 0.22, and then 0.08 until the next window | 0.03, after that | 1.9 from loading it |
+| a period | 0.29 for 15 days | 0.5 | 1.9 to 2.2 for two hours; 0.3 for one town | 2.2 | 3.4 to 4.0 |
+
+That is 80 ns for each segment and bin, of which most are empty. **A month of a million segments would take twelve minutes, and is refused.** To answer it, the compactor would have to keep each day's events.
+Meanwhile a one-second query's answers came 502 to 525 ms after their ends, against 502 to 506 ms otherwise.
+
+In the benchmark every segment has readings, and 20,000 are slow. A window then takes the ranking 0.45 s on two threads, and a rule 0.3 to 0.4 s.

@@ -56,7 +56,22 @@ We give no number from the newest steps themselves. They have no counts, and a p
 
 ## The result
 
-RESULT
+These seeds were first run after the rules were chosen. Helsinki's map was never used to choose one. The windows are five minutes long.
+
+| scene, seed | routes | dense: with a number, % | median, 90th percentile of the error, % | thin: with a number | median, 90th |
+|---|--:|--:|---|--:|---|
+| **centre, 21** | 4 | 97 | **3.8**, 10 | 57 | 10.7, 22 |
+| town, 31 | 20 | 92 | **6.1**, 23 | 45 | 15.4, 64 |
+| closure, 31 | 15 | 100 | **5.9**, 17 | 40 | 15.0, 44 |
+| lane, 31 | 5 | 98 | 0.2, 1 | 97 | 2.0, 7 |
+
+Those come from the product's rules on answers that the experiment makes. Imported into a real cluster and asked through its API (`roads imported`), centre has 3.9% and the town 6.3%. The estimates are 1 to 4% too high, since a turn's queue counts for all.
+With quarter hours the three town scenes have 2.4, 5.7 and 4.6%.
+
+Helsinki's missing 3% were a false `blocked`: ten metres at a junction, empty behind a slow segment. We first took it for two reds with a silence between them, and added a rule for that, which changed nothing.
+An empty segment must now have 50 m. A mixed segment with a queue also gives no number now, where it took its limit. After those changes, seed 41 has 3.6, 6.3 and 5.1% in the three town scenes, with a number in 100, 93 and 100%. We had seen seed 41 before the rule of 50 m.
+
+**The aim is met on a dense feed.** The backwards case is rarer, but is not gone. On closure with seed 31, 5 of 15 minutes during a blockage are low, and 4 of 18 after it are high. On lane they are 7 of 81 and 7 of 54.
 
 ## Routes
 
@@ -72,4 +87,14 @@ Free flow is at the limits. Other products take a high percentile of night-time 
 
 ## Cost
 
-COST
+One run each, on four cores of a machine whose load was 25 to 55. The town is the demo, with 228 segments and 15 days of history.
+The nation is `roads nation`: real processes, 999,576 segments, 20,000 readings a second, and two hours of history with 3,000 a second. A command includes 0.05 s to start.
+
+| seconds | town: command | page | nation: command | Python | page, from loading it |
+|---|--:|--:|--:|--:|--:|
+| a travel time now, of 1 or 4 km | 0.08 | 0.5 | 0.07; 0.44 for a map's first route | 0.03 | 1.7 |
+| its reliability | 0.18, for 14 days | 0.5 | 0.07 for two hours | 0.01 | 1.8 |
+
+The nation's towns are not joined, so `BenchmarkTravelOnAMillionSegments` has one lattice, and times the API. A route of 4 km takes 20 ms to find, and one of 111 km, from corner to corner, 0.7 to 0.8 s.
+The travel time of the long one took 1.8 s, which the page asked for every two. A route is now kept for a minute, which leaves 0.6 s. That is the worst case, in which every leg has just stood: each of 14 windows unpacks every piece of the table.
+Earlier windows are now read only for the legs that are slow. We did not time that gain by itself.
