@@ -89,7 +89,7 @@ The seeds are new: lane and town 31, and centre 21. The time runs until the webh
 | First in the region's ranking, of 1,125 looks between the alert and the blockage's end | always | **87%.** It was second or third in 12%, all beside the town at its peaks, and not listed in 1.4%. |
 | False alerts in 4.4 hours of the towns | at most 4 | None. The town had nine alerts for real queues, and Helsinki none. |
 
-**So the first two aims are missed in part.** A blockage that comes with a gap in the reporting vehicles waits for its second one. A late feed adds its lateness, which was not tried.
+**So the first two aims are missed in part.** An alert needs a second reporting vehicle in the queue, which is probably what the late ones waited for. A late feed adds its lateness, which was not tried.
 Without a cluster, with ten draws, 63 of 80 alert within 120 s, and the town has 0.08 false alerts an hour, among 2.6. On a dense feed 6 of 8 do, since the first slow reading then comes at once.
 A dense feed found 5 of 8 blocked streets with seed 31, and all 8 with seed 41, after about 200 s. We did not find out why the three were missed. It also raised five alerts an hour on the motorway's scene, nearly all for real queues.
 
@@ -105,6 +105,6 @@ The conditions are those of [travel times](travel-times.md#cost).
 | a period | 0.29 for 15 days | 0.5 | 1.9 to 2.2 for two hours; 0.3 for one town | 2.2 | 3.4 to 4.0 |
 
 That is 80 ns for each segment and bin, of which most are empty. **A month of a million segments would take twelve minutes, and is refused.** To answer it, the compactor would have to keep each day's events.
-Meanwhile a one-second query's answers came 502 to 525 ms after their ends, against 502 to 506 ms otherwise.
+Meanwhile a one-second query's answers came 502 to 525 ms after their ends, and 504 ms at the median.
 
 In the benchmark every segment has readings, and 20,000 are slow. A window then takes the ranking 0.45 s on two threads, and a rule 0.3 to 0.4 s.
