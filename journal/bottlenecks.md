@@ -93,8 +93,6 @@ The seeds are new: lane and town 31, and centre 21. The time runs until the webh
 Without a cluster, with ten draws, 63 of 80 alert within 120 s, and the town has 0.08 false alerts an hour, among 2.6. On a dense feed 6 of 8 do, since the first slow reading then comes at once.
 A dense feed found 5 of 8 blocked streets with seed 31, and all 8 with seed 41, after about 200 s. Four of the first eight held only two to four vehicles, which probably explains the misses. It also raised five alerts an hour on the motorway's scene, nearly all for real queues.
 
-SECOND
-
 ## Cost
 
 The conditions are those of [travel times](travel-times.md#cost).
