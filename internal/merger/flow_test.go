@@ -30,12 +30,19 @@ func (w *harness) giveCohorts() {
 	w.vary = func(r *reading.Reading) { r.Attributes = r.Attributes.With(cohortBySpeed(r.Speed)) }
 }
 
-func cohortsOf(speeds []reading.Speed) *reading.Cohorts {
+// fleet works out that of some seconds with these speeds. It believes the answer only if one of them has too many readings for cohorts.
+func (w *harness) fleet(r *record, h *answer.Answer, speeds []reading.Speed, start, end reading.Second, cutoffMS int64) answer.Fleet {
 	var cohorts reading.Cohorts
 	for _, speed := range speeds {
 		cohorts.Note(cohortBySpeed(speed), speed)
 	}
-	return &cohorts
+	exact := answer.FleetOf(&cohorts, h.Count, meanOf(speeds), r.Weight)
+	for s := start; s < end && exact != h.Flow.Fleet; s++ {
+		if len(w.exactSpeeds(r, s, s+1, cutoffMS)) > pane.MostCohortedPerSecond {
+			return h.Flow.Fleet
+		}
+	}
+	return exact
 }
 
 // flow works out that of a window with some speeds, for a query that counts so many seconds together. Every test's answers are checked by it.
@@ -43,8 +50,8 @@ func (w *harness) flow(r *record, h *answer.Answer, speeds []reading.Speed, step
 	if h.Count == 0 {
 		return answer.Flow{Settling: h.Flow.Settling, Lagging: h.Flow.Lagging}
 	}
-	if w.cohortsBySpeed && h.End-reading.Second(r.Window) >= w.thinFrom {
-		f.Fleet = answer.FleetOf(cohortsOf(speeds), h.Count, meanOf(speeds), r.Weight)
+	if w.cohortsBySpeed {
+		f.Fleet = w.fleet(r, h, speeds, h.End-reading.Second(r.Window), h.End, w.cutoffMS(r, h.End))
 	} else if w.vary != nil { // Only then do readings have cohorts, which the checks of a network's rows compare.
 		f.Fleet = h.Flow.Fleet
 	}

@@ -49,7 +49,6 @@ type harness struct {
 	tick           time.Duration        // see newShortHarness
 	aroundAdvance  func(advance func()) // if set, it is to make each call of Advance
 	cohortsBySpeed bool
-	thinFrom       reading.Second         // earlier seconds may have too many readings for cohorts
 	vary           func(*reading.Reading) // if set, it may change each random reading
 	varyQuery      func(*view.Query)      // if set, it may change each random query
 

@@ -59,6 +59,11 @@ func (m *Merger) enqueue(now node.Now, from string, message wire.Message, encode
 	var speculative *form.Frame
 	if confirmation, is := message.(*wire.ConfirmFrame); is {
 		speculative = m.speculative.Confirmed(confirmation)
+		a.confirmed, a.frames = m.speculative.Expected(confirmation)
+		if a.confirmed != nil {
+			done(now)
+			return
+		}
 	}
 	work := func() {
 		a.unpack(c)

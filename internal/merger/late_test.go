@@ -140,8 +140,8 @@ func (w historyHarness) checkHistory(whole bool) {
 				default:
 					speeds := w.exactSpeeds(r, start, end, a.CutoffMS)
 					checkComplete(r, &a.Answer, speeds, fail)
-					if w.cohortsBySpeed && start >= w.thinFrom && a.Count > 0 && a.Flow.Fleet != answer.FleetOf(cohortsOf(speeds), a.Count, meanOf(speeds), r.Weight) {
-						fail("its cohorts are %v", cohortsOf(speeds))
+					if w.cohortsBySpeed && a.Count > 0 && a.Flow.Fleet != w.fleet(r, &a.Answer, speeds, start, end, a.CutoffMS) {
+						fail("its cohorts are wrong")
 					}
 					if want, _, _ := w.observed(r, start, end, a.CutoffMS, uint64(len(speeds))); math.Abs(a.Observed-want) > 2e-6 {
 						fail("%v was observed", want)

@@ -41,6 +41,7 @@ var plantedBugs = []plantedBug{
 	plant("a-second-is-settled-before-its-open-readings", longLate, "merger/query", "func (q *State) hasOpen(s reading.Second) bool {", "return false"),
 	plant("a-second-is-settled-too-soon", longLate, "merger/query", "reach := pane.SettleAge + q.step", "reach -= 3"),
 	plant("a-wrong-guess-stays", anyLate, "merger/arrivals", "func (s *Store) Misguessed(arrival reading.Second, patches []pane.Patch) bool {", "return false"),
+	plant("unconfirmed-last-readings-count", anyLate, "merger/speculative", "func (frames Frames) Expected(c *wire.ConfirmFrame) (final *form.Frame, more []*form.Frame) {", "if f := frames[c.Group]; f.last != nil { c.More = f.last.encoded }"),
 	plant("a-missing-frame-is-taken-for-empty", anyLate, "merger/arrivals", "func (s *Store) Has(arrival reading.Second, f coverage.Footprint) bool {", "if a := s.at(arrival); a != nil && a.opened { return true }"),
 	plant("the-oldest-age-never-leaves", longLate, "merger/query", "step.Leaving = o.region(o.oldest, oldest, 0, o.cutoff, arrivals.Final)", "step.Leaving = o.region(o.oldest, oldest, 0, o.cutoff-1, arrivals.Final)"),
 	plant("a-waiting-second-does-not-enter", anyLate, "merger/query", "step.Newest[0] = o.region(max(oldest, end), end+1, 0, o.cutoff, arrivals.Final)", "step.Newest[0] = arrivals.Region{}"),

@@ -242,7 +242,7 @@ func TestAWindowHasItsCohortsAsSoonAsAFloodOfDelayedReadingsHasLeftIt(t *testing
 	t.Parallel()
 	const floodEnds = origin + 15
 	w := newHistoryHarness(t, options{late: 5, bin: 10, configure: (*harness).giveCohorts})
-	w.speculating, w.thinFrom = true, floodEnds
+	w.speculating = true
 	w.drawAges = func(arrival reading.Second) []int {
 		if arrival < floodEnds {
 			return slices.Repeat([]int{1, 2}, openRate)

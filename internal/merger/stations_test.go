@@ -139,6 +139,36 @@ func (w *harness) speculate(s reading.Second) {
 			return m
 		})
 	}
+	if w.misspeculation > 0 { // or else there are none
+		w.after(200*time.Millisecond, func() { w.tellLast(s, frames) })
+	}
+}
+
+// tellLast sends what the confirmations will add to some speculative frames. Now and then that lacks a reading, or has one too many.
+func (w *harness) tellLast(s reading.Second, speculative []frame.Frame) {
+	readings := slices.Clone(w.speculativeReadings[s])
+	switch n := len(readings); {
+	case n == 0:
+	case s%5 == 1:
+		readings = readings[:n-1]
+	case s%5 == 2:
+		readings = append(readings, readings[n-1])
+	}
+	for group, f := range w.frames(s, readings, w.transfers)[:stationCount] {
+		f.Delayed, f.Graces, f.Observation = speculative[group].Delayed, speculative[group].Graces, speculative[group].Observation
+		final := w.encode(f)
+		more, ok := form.Difference(w.speculativeFrames[f.Group], final)
+		if !ok {
+			continue
+		}
+		w.route(f.Group, func(leader city.StationID, g wire.GroupSubscription, _ bool) wire.Message {
+			m := &wire.LastReadings{Group: f.Group, Second: s, Sum: w.speculativeSums[g]}
+			if !bytes.Equal(final, w.speculativeFrames[f.Group]) {
+				m.More = w.packers[leader].Pack(more, min(g.Form, view.Compact), 0)
+			}
+			return m
+		})
+	}
 }
 
 func (w *harness) randomPunctual() []reading.Reading {

@@ -23,12 +23,13 @@ const clockRetry = 50 * time.Millisecond
 // So an answer waits for one round trip, and for no disk.
 //
 // A late feed's readings never pause, so there would always be some to sync at the seal. But a late_s saves those as delayed readings.
-// So the writer then closes the second with its last commit, and has the frame and the confirmation ready when the grace ends.
+// So the writer then closes the second with its last commit, tells the mergers at once what that has added, and has the frame and the confirmation ready when the grace ends.
 type sealing struct {
 	stragglers  *stragglers.Watch
 	home        stragglers.Home
 	speculated  reading.Second // the newest second whose speculative frame was sent
 	closedEarly reading.Second // likewise, that was closed before its grace ended
+	toldLast    reading.Second // likewise, whose last readings the mergers have been sent
 	takeover
 	resumedAt time.Duration // when the station last woke too late for a seal
 }
@@ -55,6 +56,17 @@ func (w *writer) closeEarly(now node.Now) {
 	if late, _ := w.group.lateOf(at); late > 0 && w.trustsClock(now) {
 		w.close(now, at)
 		w.closedEarly = at
+	}
+}
+
+// tellLast sends the mergers the readings that came after the speculative frame, once their second has been closed early.
+func (w *writer) tellLast() {
+	if w.toldLast == w.closedEarly {
+		return
+	}
+	w.toldLast = w.closedEarly
+	if second := w.second(w.closedEarly); second != nil && w.seat.Closed() < w.closedEarly {
+		w.station.delivery.Prepare(w.group.id, second.Frame(), true)
 	}
 }
 
@@ -100,7 +112,7 @@ func (w *writer) seal(now node.Now) time.Duration {
 		}
 		if at > s.schedule.Sealable(clock) && at == w.closedEarly {
 			second.Digest()
-			s.delivery.Prepare(w.group.id, second.Frame())
+			s.delivery.Prepare(w.group.id, second.Frame(), false)
 			break
 		}
 		if !w.observe(now, w.closed) || !w.seat.Settled(at) { // It may have had more to log.

@@ -345,11 +345,15 @@ func (w *writer) roomToSpellOut(at reading.Second) int {
 // advance does what is due, and returns when more is.
 func (w *writer) advance(now node.Now) time.Duration {
 	wake := rounds.Never
+	w.tellLast()
 	if times := w.station.schedule; w.seat.Epoch().LateS > 0 && w.closed < times.Sealing() {
 		if wake = times.LastCommit(); now.Mono >= wake {
 			wake = rounds.Never
 			w.closeEarly(now)
 		}
+	}
+	if w.toldLast != w.closedEarly { // The entries go to the backup first.
+		wake = now.Mono
 	}
 	// On a machine that is short of CPU every batch is a little late, and a commit for each would make that worse.
 	mayCommit := func() bool { return len(w.pending) == 0 || len(w.queue) >= w.fullCommit || w.blockedAt != 0 }

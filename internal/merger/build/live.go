@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/parallel"
+	"github.com/gridline/gridline/internal/quantile/sketch"
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
@@ -114,6 +115,32 @@ func (l *Live) BuildEarly(s reading.Second, shares, delayed []frame.Share, queri
 	l.buildBeside(in, func() { beside(delayed) })
 	l.countAhead(s, in)
 	return in
+}
+
+// BuildLast adds some more punctual readings to what BuildEarly has returned.
+func (l *Live) BuildLast(early *Increment, shares [][]frame.Share) {
+	if len(shares) == 0 {
+		return
+	}
+	in := &Increment{first: early.first, Data: pending.Data{Shares: shares}, Queries: early.Queries, Results: l.results(len(early.Queries))}
+	for i := range in.Results {
+		in.Results[i].Unusable = early.Results[i].Unusable
+	}
+	in.prepare(l.config.Workers, func(q *query.State) bool { return q.Account.Service() != answer.Prompt || !q.Needs(in.first) })
+	l.builder.Limits = l.config.limits(slack, true)
+	l.builder.build(in)
+	parallel.ForChunked(l.config.Workers, len(in.Queries), func(_, i int) {
+		q, r, more := in.Queries[i], &early.Results[i], &in.Results[i]
+		query.PrefetchAfter(in.Queries, i)
+		r.Took, r.Unusable, r.GivenUp = r.Took+more.Took, more.Unusable, more.GivenUp
+		if !r.Unusable && more.Pane.Size() > 0 {
+			r.Pane = sketch.Join(q.PaneEpsilon, r.Pane, more.Pane)
+			if !q.Grows(r.Pane) {
+				q.CountAhead(in.first, r.Pane)
+			}
+		}
+	})
+	l.Recycle(in)
 }
 
 // countAhead gives the queries their speculative panes. Of those whose windows need more memory, the oldest get the room.

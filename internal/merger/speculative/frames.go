@@ -8,6 +8,9 @@
 package speculative
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/form"
@@ -21,6 +24,34 @@ type checksummed struct {
 	sum uint64
 	// A writer that has just been replaced may not know it, and sends a frame of the same second as its successor.
 	rival *checksummed
+	last  *lastReadings
+}
+
+// lastReadings are those that a frame's confirmation is expected to add.
+type lastReadings struct {
+	encoded []byte
+	more    []*form.Frame // that, unpacked; none if it is empty
+	final   *form.Frame
+}
+
+// PutLast keeps a group's last readings, and its speculative frame with those added. It reports false if that has been replaced, or has some already.
+func (frames Frames) PutLast(m *wire.LastReadings, final *form.Frame, more []*form.Frame) bool {
+	f, held := frames[m.Group]
+	if !held || f.Second != m.Second || f.sum != m.Sum || f.last != nil {
+		return false
+	}
+	f.last = &lastReadings{m.More, more, final}
+	frames[m.Group] = f
+	return true
+}
+
+// Expected returns the final frame and its unpacked difference, if a confirmation adds just the last readings. Otherwise it returns nil.
+func (frames Frames) Expected(c *wire.ConfirmFrame) (final *form.Frame, more []*form.Frame) {
+	f := frames[c.Group]
+	if f.last == nil || f.Second != c.Second || f.sum != c.Sum || !bytes.Equal(f.last.encoded, c.More) {
+		return nil, nil
+	}
+	return f.last.final, slices.Clone(f.last.more)
 }
 
 // Put replaces a group's speculative frame.

@@ -41,12 +41,14 @@ type precompute struct {
 	second   reading.Second
 	received int           // the territory's shards that speculative frames have had
 	due      time.Duration // when to build; 0 if not at all
+	closed   int           // the shards whose last readings have come
 }
 
 // precomputed is the panes of one second.
 type precomputed struct {
 	*build.Increment
-	punctual, delayed shareSet // what they were built from
+	punctual, delayed shareSet             // what they were built from
+	frames            map[*form.Frame]bool // whose last readings may yet be added
 }
 
 // A shareSet finds shares by their cells and slots.
@@ -116,6 +118,58 @@ func (p *Precomputer) Received(now node.Now, f *form.Frame, untilSeal time.Durat
 	}
 }
 
+// ReceivedLast notes that the last readings of a speculative frame have come. Once all have, they are due to be built.
+// To build only some would make the rest wait for that, and so would a build that begins when the confirmations are coming.
+func (p *Precomputer) ReceivedLast(now node.Now, f *form.Frame, untilSeal time.Duration) {
+	if c := p.built[f.Second]; c != nil && c.frames[f] && f.Second == p.next.second {
+		p.next.closed += p.countShards(&f.Frame)
+		if p.next.closed >= len(p.territory.Homes()) && untilSeal > 0 {
+			p.next.due = now.Mono
+		}
+	}
+}
+
+// BuildLast adds the last readings to the next second's panes. It returns nil if those have yet to be built.
+func (p *Precomputer) BuildLast() *build.Increment {
+	c := p.built[p.next.second]
+	if c == nil {
+		return nil
+	}
+	p.next.due = 0
+	var added [][]frame.Share
+	for _, group := range slices.Sorted(maps.Keys(p.frames)) {
+		if f := p.frames[group]; c.frames[f.Frame] && f.last != nil && len(f.last.more) > 0 {
+			added = append(added, c.punctual.extend(f.Frame, f.last, p.territory))
+		}
+	}
+	c.frames = nil
+	p.live.BuildLast(c.Increment, added)
+	return c.Increment
+}
+
+// extend replaces the set's shares of a frame by those that have its last readings too, and returns what that adds.
+func (c *shareSet) extend(f *form.Frame, last *lastReadings, t *coverage.Territory) (added []frame.Share) {
+	finals := last.final.Shares
+	for _, more := range last.more[0].Shares {
+		for len(finals) > 0 && (finals[0].Cell != more.Cell || finals[0].Slots != more.Slots) {
+			finals = finals[1:]
+		}
+		if len(finals) == 0 || len(more.Speeds) == 0 || !t.Has(more.Cell) {
+			continue
+		}
+		switch final, i := &finals[0], c.find(&more); {
+		case i < 0 && len(final.Speeds) == len(more.Speeds):
+			c.addOne(final)
+		case i >= 0 && isOf(f, &c.shares[i]) && len(final.Speeds) == len(c.shares[i].Speeds)+len(more.Speeds):
+			c.shares[i] = *final
+		default: // Another group's frame had the same slots.
+			continue
+		}
+		added = append(added, more)
+	}
+	return added
+}
+
 // countShards returns of how many of the territory's shards a frame's group is the home.
 func (p *Precomputer) countShards(f *frame.Frame) (n int) {
 	for _, shard := range f.Homes() {
@@ -144,12 +198,13 @@ func (p *Precomputer) Build(queries []*query.State, beside func(delayed []frame.
 	p.next.due = 0
 	maps.DeleteFunc(p.built, func(s reading.Second, _ *precomputed) bool { return s < second-pending.LiveSeconds })
 	c := cmp.Or(p.spare, new(precomputed))
-	p.spare = nil
+	p.spare, c.frames = nil, map[*form.Frame]bool{}
 	for _, group := range slices.Sorted(maps.Keys(p.frames)) {
 		f := p.frames[group]
 		if f.Second != second || p.countShards(&f.Frame.Frame) == 0 {
 			continue
 		}
+		c.frames[f.Frame] = true
 		c.punctual.add(f.Shares, p.territory)
 		c.delayed.add(f.Delayed, p.territory)
 	}
@@ -247,4 +302,15 @@ func (c *shareSet) allFound(found []bool, ignored func(grid.Cell) bool) bool {
 		}
 	}
 	return true
+}
+
+// isOf reports whether a share with readings is one of a frame's own.
+func isOf(f *form.Frame, s *frame.Share) bool {
+	i, _ := f.Find(s.Cell)
+	for ; i < len(f.Shares) && f.Shares[i].Cell == s.Cell; i++ {
+		if len(f.Shares[i].Speeds) > 0 && &f.Shares[i].Speeds[0] == &s.Speeds[0] {
+			return true
+		}
+	}
+	return false
 }

@@ -23,6 +23,7 @@ func init() {
 	register[ConfirmFrame](70)
 	register[FrameAck](71)
 	register[Blocked](72)
+	register[LastReadings](73)
 }
 
 // FrameLeaseSeconds is how long a SubscribeFrames lasts unless it is renewed.
@@ -97,6 +98,15 @@ type ConfirmFrame struct {
 	Relay  bool           `cbor:"-"`
 	Holdup *trace.Holdup
 	Stamp  epoch.Stamp `cbor:"-"`
+}
+
+// LastReadings is what a ConfirmFrame is expected to add. A writer that closes a second ahead of its seal sends it then,
+// so that the merger can count those readings while they are synced. No answer uses it until the confirmation has the same.
+type LastReadings struct {
+	Group  city.StationID
+	Second reading.Second
+	Sum    uint64 // of the SpeculativeFrame
+	More   []byte `cbor:",omitempty"`
 }
 
 // FetchRequest asks any member for a group's frames of the seconds From to To inclusive.

@@ -342,11 +342,18 @@ func formOfMore(sent sentCopy) route {
 }
 
 // Prepare does ahead what it can of the work of Deliver, for a frame of the second of the last speculative one.
-func (s *Sender) Prepare(id city.StationID, plain []byte) {
+// With tell, the mergers that take plain frames are sent what it adds.
+func (s *Sender) Prepare(id city.StationID, plain []byte, tell bool) {
 	g := s.group(id)
+	_, second, _ := frame.Peek(plain)
 	for _, merger := range slices.Sorted(maps.Keys(g.copies)) {
-		if added := g.differenceOf(plain); added.ok && added.plain != nil {
-			added.packed.of(s.packer, added.plain, formOfMore(g.copies[merger]))
+		sent, added := g.copies[merger], g.differenceOf(plain)
+		m := &wire.LastReadings{Group: id, Second: second, Sum: sent.sum}
+		if added.ok && added.plain != nil {
+			m.More = added.packed.of(s.packer, added.plain, formOfMore(sent))
+		}
+		if tell && added.ok && sent.form == view.Plain && !sent.relayed {
+			s.send(route{to: merger}, m, m.More)
 		}
 	}
 }
