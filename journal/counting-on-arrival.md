@@ -19,6 +19,17 @@ The ladders keep no [cohorts](cohorts.md) and have no readings over two minutes 
 Counting on arrival was chosen. It costs little more than six graces, and keeps a promise that they cannot. In this benchmark it also answers sooner, since its work is done before the seal.
 The price is memory: the store keeps each young reading for two minutes, in 10 bytes, or 1.3 GB here.
 
+The choice held at full size, once [the first version's faults](mergers-at-full-size.md) were mended. These are three alternating runs of [`depot.sh --seconds 95`](../experiments/on-arrival/depot.sh) on a quiet machine of 32 cores, with a `late_s` of 120.
+The ladder is `17eafa39` with six graces, each built a second ahead, which is the quickest ladder that we know.
+
+| | p50, ms | p99 | both mergers' cores | their GB | unsaved, % | wrong |
+|---|--:|--:|--:|--:|--:|--:|
+| Six graces | 619, 600, 591 | 885, 740, 665 | 3.7, 3.8, 3.2 | 5.5, 4.5, 4.8 | 16, 9.3, 0.43 | 74, 89, 93 |
+| **On arrival**, at `36fbb7d0` | 559, 561, 557 | 587, 589, 583 | 3.1, 3.0, 2.9 | 7.2, 7.1, 6.9 | 0 | 0 |
+
+All three of the ladder's runs are void, and we did not look for the cause of its failed checks: building a grace ahead is a prototype. Readings that are not saved only spare its mergers work.
+Both designs miss the aim of 550 ms, and the ladder misses it by more, on no fewer cores. The runs end before a second is settled or the last grace is due.
+
 These were rejected without being built:
 
 - *File every area.* It reads each reading for each query, and makes up to 120 panes a second for each.
@@ -54,14 +65,7 @@ Cohorts do not explain all of the punctual roads' loss, and the rest was not fou
 30,000 late streets that refresh every second take 1.8 cores and 80 kB each. The kernel took 0.5 cores. A street gets a few readings of each age, so nearly every reading makes a pane, with cohorts and a cache miss.
 Keeping a street's raw readings in one list for each second until it settles should mend that. It is not built.
 
-At full size the aims for latency were missed. These are single runs of the whole program at `5d23f2b9`, on a quiet machine:
-
-| profile | p99 at `17eafa39`, ms | now | aim | both mergers' cores |
-|---|--:|--:|--:|--:|
-| `depot` | 630 | 953 | 550 | 5.3 |
-| `swift` | 330 | 430 | 220 | 1.4 |
-
-So the benchmark's short wait does not carry over, and the cause is not known yet. Six graces were not run at full size.
+At full size the first version had a p99 of 953 ms in `depot` and 430 in `swift`, on 5.3 and 1.4 cores. [The mergers at full size](mergers-at-full-size.md) says why.
 
 ## The benchmark hid three faults
 
@@ -83,5 +87,8 @@ The merger tests' stations send readings of every age, and an oracle counts each
 - The store built a span that it had given up.
 - With territories, `covered` could be too low.
 - The budget took the lists of a query that was catching up as lasting, and suspended it.
+- Open readings had no cohorts, since an area is open only while it is busy. But its *window* can be thin: for some seconds after a supplier stops, or for as long as all that arrives is older than the window. One parked vehicle then passed for a standstill.
+  The simulation's test of that had one lucky seed, and the merger's audit did not compare cohorts. It now does, for every answer and bin. A thin window finds them in the store once, and its steps then keep them.
+  To count them for every open query would have taken a second pass over each reading, and to claim nothing meanwhile would have hidden true jams during a backlog.
 
-`TestTheAuditFindsPlantedBugs` has 18 bugs. One went unnoticed at first, which showed a case of shedding that the tests' stations never made.
+One of the first 18 bugs of `TestTheAuditFindsPlantedBugs` went unnoticed at first, which showed a case of shedding that the tests' stations never made.
