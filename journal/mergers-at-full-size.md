@@ -52,7 +52,8 @@ About 3% of a late feed's punctual readings come after the speculative frame. Th
 A writer already closes such a second 25 ms before its seal. It now sends the difference then, as a hint, and the confirmation repeats it. A merger builds the hints once it has all of them, and uses that only if the confirmations' bytes are the same.
 So a hint that is lost or wrong costs time and nothing else.
 
-LASTFIGURES
+In one run of 40 s on busy cores, the hints' build began at 485 ms and took 25 to 30. The work after the last confirmation fell from 40 ms to between 7 and 14, and a calm second's median from 555 to 536.
+The confirmations themselves came about 7 ms later, on the same cores. The run's p99 was still 642, from its first seconds.
 
 ## The roofline
 

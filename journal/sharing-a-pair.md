@@ -9,14 +9,14 @@ about 10 GB of frames from the stations, over a minute at the default fetch rate
 That was wrong. Panes are built [ahead of the seal](ahead-of-the-seal.md), so they can be exchanged ahead of it too. A merger takes its partner's only if they are of the same speculative frames,
 and builds whatever has not come 60 ms before the seal. It is 200 lines, in [sharing-a-pair.patch](../experiments/sharing-a-pair.patch).
 
-These are runs of 30 to 50 s with one seed, without and then with sharing, on 18 busy cores. No checked answer was wrong.
+These are single runs of 30 to 50 s with one seed, without and then with sharing, on 18 busy cores. No checked answer was wrong.
 
 | | both mergers' cores | all cores | bytes sent for a reading | p99, ms | slowest |
 |---|--:|--:|--:|--:|--:|
 | `city` | 0.76 and 0.64 | 2.22 and 2.09 | 46.6 and 47.2 | 548 and 564 | 563 and 572 |
 | `crash` | 0.93 and 0.83 | 2.94 and 2.72 | 53.2 and 53.6 | 602 and 660 | 1,040 and 840 |
 | `streets` | 4.24 and 4.20 | 6.53 and 6.32 | 65.5 and 73.9 | 1,290 and 1,490 | 1,370 and 1,540 |
-MORESHARE
+
 The partner's death cost no answer any time: the survivor built that second whole, before the seal. In both runs of `crash` the slowest answers waited for the frames of the hub that was killed.
 A street's pane takes about as long to encode, send and check as to build.
 
