@@ -55,6 +55,18 @@ a reading that is older than the reach does not need the unused second, so only 
 
 The lab's first run of this broke its own check that all copies of a reading are told one age: the lost pair, or a borrower of whose loan only that knew, had told another. No node can know that age, so the check now allows it for readings from before a give-up. The simulation requires that all later copies agree.
 
+## Twice in the archive's files
+
+Not mended. The independent check cut a pair off from all but one merger and its senders, gave it up, and sent everything again. That merger had archived the pair's frames, so 32,154 of 1.4 million rows were in the files twice. No answer was wrong, since each needs the unused second.
+After two real deaths it can be the last second or so, which a merger has and the spare lacks. Rows have no ids, so the copies cannot be paired.
+
+| option | |
+|---|---|
+| Leave all that is taken again out of the files | Most of it has no other copy, so that would lose saved readings. |
+| Write the pieces of the given-up seconds again, without their frames | It deletes the readings that nobody sends again. |
+| Archive a second only once the coordinators have recorded it, and never one that was given up | It loses the same, and mergers' views do not follow the record. |
+| Mark the rows that were taken again, in a column | Nothing is lost, and SQL can choose. This is the one to build. |
+
 ## Volumes
 
 | evidence | |
