@@ -13,4 +13,7 @@ which for a deleted query stays at its deletion. The additions that were due aft
 **Fix.** In a city with a `late_s`, such a bin is cut off like any other. A restore raises `late_s` to the backup's, so that covers every move.
 A city without one can have additions only if 0.9.0 copied them there. It still counts them all, and states its usual cut-off; those answers are `final`.
 
-**Test.** `TestAnEarlierClustersBinsCountOnlyWhatArrivedBeforeTheirCutoff` in internal/history.
+**A relative.** A later run of the same check found such a bin stated with the wrong `network_version`, though its numbers were right for the true one. Where a request read bins of two versions,
+each step's was looked up in the view, and a new cluster's view has only the newest. Such a step now states none.
+
+**Tests.** `TestAnEarlierClustersBinsCountOnlyWhatArrivedBeforeTheirCutoff` in internal/history, and `TestAStepStatesNoVersionThatWasNotYetInForce` in internal/gateway/httpapi.

@@ -148,7 +148,11 @@ func versionOfStep(e *gateway.Event, n view.Network, versions []string) string {
 	case len(versions) == 0 || len(n.Versions) == 0 || e.Step.Imported > 0 || e.Step.Start < reading.SecondOf(e.Query.FirstCreated()):
 		return ""
 	}
-	if first := n.At(&e.Query.Query, e.Step.Start); first == n.At(&e.Query.Query, e.Answer.End-1) && slices.Contains(versions, first.Version) {
+	first := n.At(&e.Query.Query, e.Step.Start)
+	if first.Since > e.Step.Start && first.CreatedMS > e.Query.FirstCreated() { // The view lacks the version of that time, such as an earlier cluster's.
+		return ""
+	}
+	if first == n.At(&e.Query.Query, e.Answer.End-1) && slices.Contains(versions, first.Version) {
 		return first.Version
 	}
 	return ""
