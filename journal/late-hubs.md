@@ -24,6 +24,9 @@ There were three runs of each. The host withheld most of the cores during the fi
 
 So short a run flatters the earlier program, whose index reaches the disk only after 80 s. The later one's does after 38 s, which is why it writes more here. The stations are still three times above their roofline, and their profile is flat.
 
+On a busy machine, `feeds --seconds 110` took 6.8 cores and 13.7 GB, of which the stations had 3.4 and 6.1. Its p99 was 962 ms. In three runs of three it slowed from about second 80, where answers waited for the mergers' builds and not for commits. The cause was not found.
+`city` took 2.3 cores and 7.4 GB, of which the stations had 1.3 and 4.1, and sent 47 bytes a reading.
+
 ## The roofline
 
 For 2 million readings a second, two thirds of them delayed. *Computed* from the unit costs of [the stations' CPU](station-cpu.md).
