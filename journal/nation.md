@@ -49,12 +49,31 @@ Its profiles show only what a starved merger does, but that is extra work when i
 
 ## Full size
 
-Each is one run of 180 s, on 18 cores of which other work took 10 or 11. No checked answer was wrong, and both ended with a report.
+Each is one run of 180 s, on 18 cores of which other work took 7.5 to 11, so that none was idle. No checked answer was wrong, and all ended with a report.
 
 | program | unsaved | small queries: p50, p99 | tables: last row | cores: stations, mergers | GB | bytes between zones |
 |---|---|---|---|---|---|---|
 | e78f0316 | 11% | 632 ms, never | 3.6 s, 3.5 s, and two never | 7.6, 4.2 | 17.6 | 55 |
 | with filters in the stations' index, and [less rounding](network-queries.md#late-readings-and-two-queries) | 0 | 643, 2,430 ms | 4.5 s, 14.9 s, and one never | 4.4, 4.1 | 15.9 | 54 |
+| with cheaper small queries, and longer jobs on a busy merger | 0 | 633, 1,360 ms | 2.7, 5.9, 6.5 and 5.3 s | 4.0, 3.4 | 17.1 | 64 |
 
 The first collapsed after 125 s: searching the index of repeats on disk took a third of the stations' CPU, and three groups then kept changing their writers.
 In the second, a quarter of a merger went into finding one vehicle's stop in the small queries' windows, which grew as those filled.
+In the third every window and row was complete, and the whole cluster took 8.0 cores. **It misses the aims of 600 ms, 2 s and 25 bytes.** Its tables' first rows came after 1.7 to 4.3 s.
+We did not find out how much of that is the lack of free cores, and how much a sum or a count that was behind. No window of 15 minutes was full.
+
+## Upkeep
+
+Each is one run on a busy machine. No window or row was missed or incomplete, all readings were saved, and no checked answer was wrong.
+
+| segments | rate | queries | `--refresh` | seconds | a machine took | p99: restarts, dark zone | the slowest answer | tables' last rows |
+|---|---|---|---|---|---|---|---|---|
+| 100,000 | 100,000 | 1,000 | 20 s | 200 | 8 to 12 s | 1,050, 782 ms | 1.4 s | 1.0 to 1.7 s |
+| 1,000,000 | 800,000 | 10,000 | 30 s | 240 | 7 to 12 s | 924, 969 ms | 5.7 s | 1.8 to 5.9 s |
+
+The mergers restarted within the first 95 s, and so had little to read again. With full windows at full size that is 2,000 M readings, which has not been tried.
+
+## A quarter of an hour
+
+We ran 20,000 segments at 30,000 readings a second for 840 s, with a `--refresh` of 10 s. From the fourth minute to the last, the mergers had 630 to 800 MB, the gateways 210 to 310, and the stations 350 to 390.
+Only the stations' open files rose, from 585 to 671, and the disk, by 130 MB a minute. The run was shorter than its `late_s` of an hour, so it does not show that either becomes level.

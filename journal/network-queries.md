@@ -80,6 +80,8 @@ It now takes `-city.late feeds -nation.both -nation.age 17`. All figures here ar
 
 At full size, on real processes, the network's jobs then took 0.34 cores of a merger, against 0.73. Neither run had filled the windows, and both fell behind.
 
+The punctual benchmark at full size now takes 0.35 cores and 1,284 MB, against 0.46 and 1,305 above.
+
 **The roofline, again.** Matching needs 36 ns for a reading. Each query stages it in about 5 ns and sorts it in 10. A window decodes an entry in about 1.5 ns, and there are 0.6 entries a reading in each of 20 steps.
 With rows and history that is about 100 ns, or 0.2 cores. With full windows we estimate 0.6 from the benchmark's profile, half of it in summing windows.
 Two things would close half of that gap, and were not built: sharing the lots of queries with the same filter (about 0.15 cores and 1.5 GB), and keeping sums of five steps (0.05 cores).
@@ -103,6 +105,9 @@ These are three alternating runs on a quiet machine of 32 cores, of `bench --pro
 | with the changes so far | 799 to 919 | 1,684 to 1,922 | 1,900, 1,770, 1,820 | 1.83, 1.68, 1.43 |
 
 **Wrong guess:** that the gateway must send pieces before their table is whole. The table is whole 0.25 s after the small queries are answered, so that could gain 0.15 s, and would complicate every reader. The stream takes 0.9 s.
+
+A table costs about 1.7 s of CPU at each merger, 2 s at the gateway and 1.5 s in the client, so it comes much later where those share busy cores. The client's rows were probably the slowest stage, and are now made on four goroutines. That has not been timed on a quiet machine.
+The segments' boxes take a sixth of the gateway's time to compress, and never change, so they could be kept compressed.
 
 ## How it is checked
 
