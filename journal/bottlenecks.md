@@ -90,6 +90,8 @@ The seeds are new: lane and town 31, and centre 21. The time runs until the webh
 | False alerts in 4.4 hours of the towns | at most 4 | None. The town had nine alerts for real queues, and Helsinki none. |
 
 **So the first two aims are missed in part.** An alert needs a second reporting vehicle in the queue, which is probably what the late ones waited for. A late feed adds its lateness, which was not tried.
+We replayed the same feed once more, and killed the gateway that owned the alerts while the queues were forming. The receiver got the same 49 notifications, each once, and one of them 2 s later.
+
 Without a cluster, with ten draws, 63 of 80 alert within 120 s, and the town has 0.08 false alerts an hour, among 2.6. On a dense feed 6 of 8 do, since the first slow reading then comes at once.
 A dense feed found 5 of 8 blocked streets with seed 31, and all 8 with seed 41, after about 200 s. Four of the first eight held only two to four vehicles, which probably explains the misses. It also raised five alerts an hour on the motorway's scene, nearly all for real queues.
 
