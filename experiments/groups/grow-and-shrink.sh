@@ -45,7 +45,7 @@ sleep 5
 step machine remove --lost ${h}{11,12,16,17,18,19}
 await 3
 sleep 10
-for n in 11 12 16 17 18; do kill -0 "${pid[$n]}" 2>/dev/null && echo "machine $n still runs"; done
+for n in 11 12 16 17 18; do kill -0 "${pid[$n]}" 2>/dev/null && echo "machine $n still runs: $(curl -s "http://$h$n:10001/healthz")"; done
 kill -INT "${pid[load]}" && sleep 5 && tail -4 load.log
 jq -sc 'group_by(.query)[] | {query: .[0].query, statuses: (group_by(.status) | map({(.[0].status): length}) | add),
 	missing: ((.[-1].end_ms - .[0].end_ms) / 1000 + 1 - length)}' answers
