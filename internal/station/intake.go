@@ -130,6 +130,12 @@ func (s *Station) unsent() int {
 	return bytes
 }
 
+// hasAskedToShed reports whether what another station's router sheds is part of this one's demand. A writer that counted only
+// what still came would find that within its limit, ask for nothing to be shed, and be flooded in the next round.
+func (s *Station) hasAskedToShed(now node.Now, router string) bool {
+	return router != s.name && now.Mono < s.askedToShedUntil && s.admission.Limit() > 0
+}
+
 // sendAcks sends the replies that have gathered, and with them what the routers are to shed.
 func (s *Station) sendAcks(now node.Now) {
 	replies := s.replies.Take(func(router string, m *wire.Acks) bool { return s.suppliers.mayWait(now, router, m) })
@@ -137,6 +143,9 @@ func (s *Station) sendAcks(now node.Now) {
 		return
 	}
 	shedding := s.shedding(now)
+	if max(shedding.Vehicles, shedding.Delayed) > 0 && s.admission.Limit() > 0 {
+		s.askedToShedUntil = now.Mono + router.SheddingLease
+	}
 	shedding.Old = shedding.Old || slices.ContainsFunc(s.groups, func(g *group) bool { return g.lookups.Behind(now) || g.isBehindWithDelayed(now) })
 	if slices.ContainsFunc(s.groups, func(g *group) bool { return g.waitingBytes > shedWaiting }) {
 		shedding.Delayed = reading.Whole

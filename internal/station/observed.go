@@ -112,7 +112,9 @@ func (s *Station) takeCounts(now node.Now, router string, counts wire.Counts) (t
 	for _, count := range counts.ShedCounts {
 		if w := s.findGroup(count.Group).writerOf(count.Second); w != nil {
 			w.tracker.NoteFed(now, router)
-			w.tracker.NoteShedTotal(now, router, count)
+			if more := w.tracker.NoteShedTotal(now, router, count); s.hasAskedToShed(now, router) {
+				s.admission.NoteOffered(more, 0)
+			}
 			taken = true
 		}
 	}
@@ -127,6 +129,9 @@ func (s *Station) takeCounts(now node.Now, router string, counts wire.Counts) (t
 		if g := s.findGroup(shed.Group); g != nil && g.arrivalWriter(false) != nil {
 			g.noteFed(now, router, nil)
 			g.arrivalWriter(false).noteDelayedShed(now, shed)
+			for i := 0; i < len(shed.Lots) && s.hasAskedToShed(now, router); i++ {
+				s.admission.NoteDelayed(int(shed.Lots[i].Readings))
+			}
 			taken = true
 		}
 	}

@@ -109,15 +109,16 @@ type Station struct {
 	meter     admission.Meter
 	lotBudget router.LotBudget
 
-	groups     []*group // in order of id
-	replies    acks.Replies
-	suppliers  suppliers
-	naps       naps
-	sources    sources
-	load       load
-	refusals   refusals
-	seatsDue   int  // as in the last grant
-	toldToShed bool // likewise
+	groups           []*group // in order of id
+	replies          acks.Replies
+	suppliers        suppliers
+	naps             naps
+	sources          sources
+	load             load
+	refusals         refusals
+	seatsDue         int           // as in the last grant
+	toldToShed       bool          // likewise
+	askedToShedUntil time.Duration // routers shed for it until then
 
 	syncAt   time.Duration // when the store is next synced
 	retryAt  time.Duration // when the digests are, after a failure

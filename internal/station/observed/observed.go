@@ -105,12 +105,12 @@ func (t *Tracker) NoteShed(now node.Now, second reading.Second, readings uint32,
 	n.Shed, n.ShedIn = saturatedSum(n.Shed, readings), frame.AddUp(append(n.ShedIn, cells...))
 }
 
-// NoteShedTotal takes a router's count of all that it has shed of a second.
-func (t *Tracker) NoteShedTotal(now node.Now, router string, total wire.ShedCount) {
+// NoteShedTotal takes a router's count of all that it has shed of a second, and returns by how many that has grown.
+func (t *Tracker) NoteShedTotal(now node.Now, router string, total wire.ShedCount) int {
 	key := routerSecond{router, total.Second}
 	told := t.totals[key]
 	if total.Readings <= told.Readings || total.Second > t.Schedule.Second(now)+MaxAhead {
-		return
+		return 0
 	}
 	var more []frame.Refusal
 	for _, r := range total.Cells {
@@ -124,6 +124,7 @@ func (t *Tracker) NoteShedTotal(now node.Now, router string, total wire.ShedCoun
 	t.NoteShed(now, total.Second, total.Readings-told.Readings, more)
 	total.Cells = slices.Clone(total.Cells)
 	t.totals[key] = total
+	return int(total.Readings - told.Readings)
 }
 
 // NoteLeft takes what the last epoch's writer knew of a second.

@@ -25,8 +25,8 @@ const (
 	maxHeldDelayed = 1 << 20
 	// An old reading is urgent once a third of its resend horizon has passed. That leaves its sender a few more tries.
 	urgentDivisor = 3
-	// What a leader has asked for lapses after this long, since a router that sheds everything gets no more acks.
-	sheddingLease = 1500 * time.Millisecond
+	// SheddingLease is how long what a leader has asked for lasts, since a router that sheds everything gets no more acks.
+	SheddingLease = 1500 * time.Millisecond
 	// A writer on crowded cores whose ack is this much overdue is too far behind to ask for anything.
 	stuckAfter = 750 * time.Millisecond
 	// Old readings that are shed are counted only if they are of so many last seconds, which a writer that is behind may still have open.
@@ -55,14 +55,14 @@ func (r *Router) sheds(now node.Now, own wire.Shedding, key batchKey, vehicle ui
 // noteShedding takes what a station has asked for in its acks.
 func (r *Router) noteShedding(now node.Now, from string, asked wire.Shedding) {
 	if asked != (wire.Shedding{}) {
-		r.sheddingUntil = now.Mono + sheddingLease
+		r.sheddingUntil = now.Mono + SheddingLease
 	} else if now.Mono >= r.sheddingUntil {
 		return
 	}
 	for _, q := range r.queues {
 		if q.leader == from {
 			q.shedding = asked
-			q.sheddingUntil = now.Mono + sheddingLease
+			q.sheddingUntil = now.Mono + SheddingLease
 		}
 	}
 }
