@@ -87,4 +87,7 @@ The likely cause, which no profile has confirmed, is that a switch sends the spa
 ### On real processes
 
 A data centre of 27 shards grew from three machines to nine in 33 s, and `machine remove` took six away in 84 s, most of it the resend horizon. All 968 answers were complete and right.
+[A script](../experiments/groups/grow-and-shrink.sh) does the same with whole machines under 20,000 readings a second. Two of those that go have a coordinator and a merger, one has a gateway, and one is killed first.
+In three runs, growing took about 25 s and the removal about 50, and no window was missing or incomplete. In two of them, the `machine` commands of the removed coordinators were still running 10 s later. We did not find out why.
+
 A city of 32 stations that 0.9.0 had stored went from 32 groups to 12 under load. Its windows had all 656,000 readings, each once, and its old seconds kept their count.

@@ -105,3 +105,35 @@ To limit a step before the cores are full would also shed at a failover, which d
 - A step is noticed after about a second, when seconds of work are queued. The limit then falls to the usual load, and takes 5 to 10 s to climb. These peaks lasted only 15 to 18 s.
 - Under overload a station sends about half as many messages again, for extra commits and for counts of what was shed.
 - At full size the usual load and the shedding of the rest fill the cores, and light stations keep at least half of their usual load. That case was not traced again.
+
+## With hubs
+
+**The aims are still missed, by far.** Hubs brought a new fault. A writer reckoned the share to shed from the readings that reached it, which its routers had already shed from. So it asked for 60% in one round, for nothing in the next, and was flooded.
+With a group for each station that hardly showed, since four fifths of a writer's readings came from its own senders. While it asks for shedding, a writer now adds its routers' counts of shed readings to its demand.
+
+These are `overload --stations 200 --queries 2500 --node-cores 3 --peak-rate 6000000 --seconds 45`, with a usual load of 1 M a second. The two versions ran in turn on a machine of 32 cores, beside four other clusters on cores of their own.
+Those differed a little between the versions, and the host was disturbed in the first run. Five of the six runs were stopped after 78 s, before their reports.
+
+| | p99 of the last 5 s, which begin 10 s after the peak | saved at the peak, and its p99 |
+|---|---|---|
+| before | never, never, never: all three collapsed | no report |
+| counting what routers shed | 673, no figure, 789 ms; the second had 1,170 over its last 10 s | 0.85 M a second and 2,410 ms, in the one report |
+
+So the cluster recovers again, but at the peak it saves less than its usual load. The capacity of those three cores is between 1 and 2 M: all six runs of `city` that began at 2.0 to 3.5 M collapsed at once, and did not recover.
+**A cluster that starts overloaded has no usual load to fall back to,** which may be why.
+
+On one core of a busy machine, with 48 stations and a peak of eight times their load, routing and shedding took a quarter of the stations' CPU, and the rest of the profile was flat. Senders resent from 0.5 to 13 M of 28 M readings in like runs.
+A third of that routing was finding the owners of lent cells, which now takes one lookup; that was not timed by itself. Those runs varied too much to tune by.
+
+Not tried: senders that drop the share themselves, which would save the reading and the acks; and no hedges while any station sheds.
+
+### The limit for delayed readings
+
+Delayed readings may fill 0.85 of a station's CPU limit, where they had 0.6. `feeds --surge --station-cores 0.1 --stations 24 --queries 300 --seconds 45` was run six times with each, in pairs, beside the runs above.
+**Neither limit holds.** All twelve had windows that were never complete, and none had ended after 78 s. These are the median answers of their last 5 s, in ms:
+
+| 0.6 | 2,020 | 691 | 4,500 | 3,180 | 762 | 857 |
+|---|---|---|---|---|---|---|
+| **0.85** | 1,840 | 899 | never | never | 984 | 1,320 |
+
+So 0.6 is somewhat better there. The limit was left at 0.85, since the cause lies elsewhere: we suspect that two thirds of this surge is delayed, and so cannot be lent.

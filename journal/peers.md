@@ -48,6 +48,19 @@ With a checkpoint every 2 s it also took 4.4 s, for somewhat more CPU, so the in
 
 Not tried: a record for each reading, Flink SQL, and two copies of the job side by side. Two copies would hide the death of a task manager, as Gridline's pair of mergers does, for Flink's cores again.
 
+### Late and repeated readings
+
+A pane for each second cannot be thinned and stored while readings of sixty ages still join it. So for `depot` each territory keeps every window's exact counts, and the readings themselves.
+
+- **One kind of change.** A reading enters a window when it has arrived and is as old as the query's wait, and leaves when it is older by the window's length. Both are "the readings that reach age *d* in this second", and all queries with the same *d* share their tiles.
+- **A second's readings are a few sorted runs,** merged when they are within a factor of six. The arrivals that are too young for some *d* get a speed that is not counted, which is cheaper than to remove them.
+- **Only the whole window is thinned,** once, when it is sent to be answered.
+- **Repeats** are told by a 64-bit hash, in a table for each second.
+- **There are no checkpoints.** The state grows by 45 MB a second, and to write it would only have added to the rival's cores.
+- **The cut-off is in the record,** which names its second of arrival. So the checker knows exactly which answers must count each reading.
+
+It has not been tuned by measuring: its cells of 50 m, the factor of six and the G1 collector are guesses. A run of 150,000 readings a second and 400 queries had 3,277 answers checked, with every count exact.
+
 ## The earlier comparison: peers that saved nothing
 
 Commit `3dfabaf` has its harness in `peers/`. The aim was a tenth of the CPU of the best peer that keeps the bound, and it was missed: one merger took 2.3 times less, and the whole cluster more.

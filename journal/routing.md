@@ -39,9 +39,23 @@ These are `nation` at 400,000 readings a second on 50,000 segments, on four core
 **At this size routing saves bytes, and costs cores.** 48 suppliers send to 12 writers 20 times a second, with TLS, and those 11,500 writes took 0.15 cores and their batches about 0.1. Dividing the readings took 0.03.
 Holding delayed readings back for a round would save most writes, and add up to a round to their acks. It was not built.
 
+**At the full rate a minute's batch is still slow.** In one routed run of 100 s, on 100,000 segments and 18 cores of a busy machine, acks had a p99 of 38 s, and 20 M readings were resent. All were saved, and no checked answer was wrong.
+In its last 20 s the small queries' p99 was 670 to 1,510 ms, against about 550 before. So a large backlog does delay live answers. Each group's frame may take half a million delayed readings, and a routed sender can fill all twelve at once. We did not find which limit the batches met.
+
+## In `centre`
+
+These ran in turn for 45 s, on five cores of a machine of 32, beside four overloaded clusters. About 450 answers of each were checked, too few for a valid run, and none was wrong. A third run that was not routed collapsed while the host was disturbed.
+
+| | stations' cores | all nodes' | senders' | both | bytes sent a reading | p50, p99, ms |
+|---|---|---|---|---|---|---|
+| entering anywhere | 0.93, 0.91 | 1.90, 1.85 | 0.43, 0.41 | 2.33, 2.26 | 49 | 533, 713; 531, 614 |
+| routed | 0.66, 0.68, 0.65 | 1.48, 1.53, 1.46 | 0.51, 0.53, 0.50 | 1.99, 2.05, 1.96 | 33 | 525, 630; 526, 590; 524, 543 |
+
+With twelve senders, the nodes save 0.39 cores and the senders pay 0.09.
+
 ## Bytes between zones
 
-Of the 46 in the last run:
+Of the 46 in the last small run of `nation`, which were 47 at the full rate:
 
 | kind | bytes a reading | could it be less? |
 |---|---|---|
