@@ -61,6 +61,9 @@ A pane for each second cannot be thinned and stored while readings of sixty ages
 
 It has not been tuned by measuring: its cells of 50 m, the factor of six and the G1 collector are guesses. A run of 150,000 readings a second and 400 queries had 3,277 answers checked, with every count exact.
 
+One run at full size, of 90 s on 18 cores of a busy machine, took **2.29 cores** over its last 35 s: 1.61 in the task managers and 0.57 in the brokers. It had 12.5 GB, a p50 of 838 ms and a p99 of 1,020, and all 1,301 checked counts were exact.
+So late readings cost the rival little more than punctual ones. To take half of its cores, Gridline would need 1.15.
+
 ## The earlier comparison: peers that saved nothing
 
 Commit `3dfabaf` has its harness in `peers/`. The aim was a tenth of the CPU of the best peer that keeps the bound, and it was missed: one merger took 2.3 times less, and the whole cluster more.
