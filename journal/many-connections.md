@@ -68,3 +68,8 @@ Over a real network the first row is another machine's, but a driver's work take
 | all nodes on one core (as built, beside it: 22.6, 22.2) | 19.0, 20.8, with an acknowledgement p99 50 to 80 ms longer |
 
 So fewer workers gain nothing that can be told from noise, while one core gains a tenth, probably because no socket moves between caches.
+
+## `vehicles` at its full rate
+
+With the benchmark's writes spread over goroutines, `vehicles --vehicles 19000 --seconds 60` is valid. One run on 18 cores of a busy machine saved all 100,000 readings a second, with a p99 of 513 ms and none wrong of 3,637 checked answers.
+The stations took 2.7 cores, and the senders 3.9. On four cores it is still void. Our machines allow 20,000 open files, so 100,000 connections have not been tried.
