@@ -30,7 +30,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [When a merger stops waiting](waiting.md) | Build each query when its frames have come. If some stay away, build what is there and add the rest as an instalment. |
 | [Later graces](later-graces.md) | Each grace is counted by itself, by the second in which it is due. Each one with readings costs a merger 0.15 cores, and speculative frames did not help. |
 | [Counting on arrival](counting-on-arrival.md) | It replaced the graces. Small areas file each delayed reading under its second, and busy ones count exactly until it leaves. At full size that is quicker than six graces, on as many cores and more memory. |
-| [The mergers at full size](mergers-at-full-size.md) | Work for new queries held up the main loop. With that mended `depot` has a p99 under 590 ms, on cores that are seven times the roofline. |
+| [The mergers at full size](mergers-at-full-size.md) | Work for new queries held up the main loop. With that mended `depot` has a p99 of about 590 ms, on cores that are seven times the roofline. |
 | [Backlogs](backlogs.md) | A second Kafka reader keeps live readings on time while a backlog drains. Senders had to cope with very many small batches. |
 | [Untidy and late feeds](untidy-feeds.md) | A sweep 150 ms before the seal, two rounds for a short grace, arrivals that are the log's entries, and less work between a seal and its answers. |
 | [Delayed readings at the stations](delayed-readings.md) | In 0.9.0 they were sorted on disk, and rid of repeats when their grace ended. |

@@ -55,6 +55,16 @@ So a hint that is lost or wrong costs time and nothing else.
 In one run of 40 s on busy cores, the hints' build began at 485 ms and took 25 to 30. The work after the last confirmation fell from 40 ms to between 7 and 14, and a calm second's median from 555 to 536.
 The confirmations themselves came about 7 ms later, on the same cores. The run's p99 was still 642, from its first seconds.
 
+On a quiet machine it gained only half of that. These are three alternating runs of `d0e7ecb0` and `b3d013ca`, with every checked answer right:
+
+| | p50 without, ms | with | p99 without | with | mergers' cores without | with |
+|---|--:|--:|--:|--:|--:|--:|
+| `depot`, 20 s | 589, 567, 565 | 554, 557, 557 | 761, 594, 589 | 579, 597, 580 | 2.3, 2.3, 2.3 | 2.4, 2.2, 2.3 |
+| `swift`, 15 s | 257, 254, 264 | 258, 264, 253 | 373, 412, 395 | 419, 436, 397 | 1.3, 1.4, 1.4 | 1.3, 1.4, 1.3 |
+
+So `depot`'s median gains about 10 ms, and its p99 nothing that is certain. `swift` gains nothing, since its speculative frame is already its last. Its p99 is that of its first two seconds, in which windows grow and areas are opened.
+Later seconds take 245 to 307 ms, so the aim of 220 is missed even without those: with a short grace, the whole build of 270 ms of CPU lies after the seal.
+
 ## The roofline
 
 In the city's 5,000 areas there are 367,000 border cells with readings. For 2 M readings those hold 50 M points to test. The 235,000 tiles are 22,000 tallies of 10 kB, and 84 M readings in smaller ones.
