@@ -57,7 +57,7 @@ The lab's first run of this broke its own check that all copies of a reading are
 
 ## Twice in the archive's files
 
-Not mended. The independent check cut a pair off from all but one merger and its senders, gave it up, and sent everything again. That merger had archived the pair's frames, so 32,154 of 1.4 million rows were in the files twice. No answer was wrong, since each needs the unused second.
+The independent check cut a pair off from all but one merger and its senders, gave it up, and sent everything again. That merger had archived the pair's frames, so 32,154 of 1.4 million rows were in the files twice. No answer was wrong, since each needs the unused second.
 After two real deaths it can be the last second or so, which a merger has and the spare lacks. Rows have no ids, so the copies cannot be paired.
 
 | option | |
@@ -65,7 +65,16 @@ After two real deaths it can be the last second or so, which a merger has and th
 | Leave all that is taken again out of the files | Most of it has no other copy, so that would lose saved readings. |
 | Write the pieces of the given-up seconds again, without their frames | It deletes the readings that nobody sends again. |
 | Archive a second only once the coordinators have recorded it, and never one that was given up | It loses the same, and mergers' views do not follow the record. |
-| Mark the rows that were taken again, in a column | Nothing is lost, and SQL can choose. This is the one to build. |
+| Mark the rows that were taken again, in a column | Chosen. Nothing is lost, and SQL can choose. Only files with such rows have the column `may_repeat`, and compaction keeps it. |
+| Let SQL go by the names of `_lacking` files | No format changes, but a name spans minutes, so a feed that is always late would lose them all. |
+| Have the writer mark them | Right with any view, but logs and frames would change. Not built. |
+
+A merger marks a row whose own second is from `Oldest` through the last second of a given-up epoch of its shard, and which arrived after that. Most marked rows have no other copy, so the manual's query, which leaves them out, gives a lower bound for that time.
+
+The first design stopped there, and trusted the merger's view. That fails in two ways:
+
+- A merger that is cut off from the coordinators gets the new frames, and knows of no give-up. But it can never read the piece with the unused second. So a piece now waits while it has unmarked rows from before the end of an earlier piece that was never read whole. Stations keep those frames anyway.
+- With the store away for long, the coordinators could forget the epoch before the new copies were archived. They now keep it for one more `late_s`.
 
 ## Volumes
 

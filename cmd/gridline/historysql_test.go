@@ -60,9 +60,10 @@ func TestTheManualsSQLCountsEachReadingOfTheArchiveOnce(t *testing.T) {
 	long.Only(t, "it needs DuckDB")
 	dir := t.TempDir()
 	a := archive.Archive{Store: store.Folder(filepath.Join(dir, "gridline-data/history")), Cluster: "CLUSTER", City: must(city.New(traffic.NewCity(4, 1)))}
+	mayRepeat := false
 	write := func(from reading.Second, suffix string, delay uint16, count int) {
 		rows := slices.Repeat(past.Rows{{Arrival: uint16(from), Age: delay}}, count)
-		check(t, a.Write(t.Context(), &past.Block{Extent: past.Extent{From: from, To: from + 300}, Cells: []past.Cell{{Rows: rows}}}))
+		check(t, a.Write(t.Context(), &past.Block{Extent: past.Extent{From: from, To: from + 300}, Cells: []past.Cell{{Rows: rows, MayRepeat: mayRepeat}}}))
 		name := fmt.Sprintf("s%d-%d_h0", from, from+300)
 		check(t, store.Copy(t.Context(), a.Store, "CLUSTER/_archive/recent/"+name+".parquet", "CLUSTER/_archive/day=1970-01-01/station-0/"+name+suffix+".parquet", 0))
 	}
@@ -73,5 +74,9 @@ func TestTheManualsSQLCountsEachReadingOfTheArchiveOnce(t *testing.T) {
 
 	sql := regexp.MustCompile("(?s)```sql\n(.*?\n)(SELECT .*?)```").FindStringSubmatch(readText(t, "../../docs/archive.md"))
 	check(t, os.WriteFile(filepath.Join(dir, "count.sql"), []byte(sql[1]+sql[2]+";"+sql[1]+"SELECT count(*) FROM readings"), 0o600))
+	wantSQLCount(t, dir, 1+8)
+
+	mayRepeat = true
+	write(900, "", 5, 16)
 	wantSQLCount(t, dir, 1+8)
 }

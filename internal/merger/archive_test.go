@@ -267,3 +267,42 @@ func TestAFileThatWasLostDuringALongStopIsWrittenAgain(t *testing.T) {
 	w.run(15)
 	w.wantArchived(stop)
 }
+
+func TestTheArchiveMarksWhatIsSavedAfterAGiveUpEvenIfTheMergerHearsOfItLate(t *testing.T) {
+	t.Parallel()
+	const home, oldest, unused = 4, origin + 8, origin + 9
+	for _, unheardFor := range []int{0, 60} {
+		w := newArchiveHarness(t, options{late: 4})
+		w.doubts[groupSecond{home, unused}] = true
+		if unheardFor > 0 {
+			w.run(60)
+		}
+		w.changeGroup(home, func(g *view.Group) {
+			lost := epoch.Epoch{ID: epoch.ID{Group: home}, First: origin, End: unused + 1, Record: epoch.Link{Second: unused - 1}, Fenced: true, Lost: true, GivenUp: true, Oldest: oldest}
+			g.Epochs = []epoch.Epoch{lost, {ID: epoch.ID{Group: home, Number: 1}, First: lost.End}}
+		})
+		w.run(100)
+		w.wantArchived(50, 9)
+
+		a := archive.Archive{Store: w.files, Cluster: w.view.Cluster.ID, City: w.view.City, Log: slog.New(slog.DiscardHandler)}
+		l, err := a.List(t.Context())
+		marked := 0
+		for id := city.StationID(0); id < stationCount && err == nil; id++ {
+			_, err = l.Read(t.Context(), archive.Want{Extent: past.Extent{Home: id, From: origin, To: origin + 50}}, func(b *past.Block) {
+				for _, c := range b.Cells {
+					for _, r := range c.Rows {
+						own := r.Second(past.HourOf(origin))
+						if arrival := own + reading.Second(r.Age); c.MayRepeat != (id == home && oldest <= own && own <= unused && arrival > unused) {
+							t.Fatalf("after %d s, a reading of station %d and second %d that arrived in %d has the mark %v", unheardFor, id, own-origin, arrival-origin, c.MayRepeat)
+						} else if c.MayRepeat {
+							marked++
+						}
+					}
+				}
+			})
+		}
+		if err != nil || marked == 0 {
+			t.Fatalf("%d rows are marked: %v", marked, err)
+		}
+	}
+}

@@ -8,18 +8,17 @@
 //   - A file is removed only after better ones have all of its seconds. So nobody removes the best, whatever others do meanwhile.
 //
 // Small files wait in one folder until their hour is over, and are then merged into the folder of their day.
-// The files of the days never overlap, so any program that reads them all counts each reading once. docs/archive.md describes the layout.
+// The files of the days never overlap, so any program that reads them all counts each reading once, if it leaves out the rows that are marked may_repeat.
+// docs/archive.md describes the layout.
 package archive
 
 import (
 	"context"
 	"log/slog"
-	"slices"
 
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/past"
-	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // An Archive is the readings of one cluster. It is safe for concurrent use.
@@ -44,7 +43,7 @@ func (a *Archive) Write(ctx context.Context, b *past.Block) error {
 }
 
 func (a *Archive) write(ctx context.Context, f file, b *past.Block) error {
-	e := newEncoder(a.City, b.Extent, slices.ContainsFunc(b.Cells, func(c past.Cell) bool { return c.Tag != reading.NoTag }))
+	e := newEncoder(a.City, b.Extent, layoutOf(b.Cells))
 	for _, c := range b.Cells {
 		e.add(c)
 	}

@@ -318,3 +318,36 @@ func TestTagsAreReadBackFromPiecesAndFromTheHourThatTheyMake(t *testing.T) {
 		t.Error("another program reads other readings")
 	}
 }
+
+func TestMarksOfPossibleRepeatsOutlastCompaction(t *testing.T) {
+	f := newFixture(t)
+	f.tags = []reading.Tag{1, 550}
+	want := 0
+	for from := midnight; from < midnight+past.Hour; from += 900 {
+		b := f.block(from, from+900, 40_000)
+		if from == midnight+900 {
+			for _, c := range slices.Clone(b.Cells) {
+				c.MayRepeat, c.Rows = true, c.Rows[:len(c.Rows)*9/10]
+				b.Cells, want = append(b.Cells, c), want+len(c.Rows)
+			}
+			slices.SortFunc(b.Cells, func(a, b past.Cell) int { return a.Key().Compare(b.Key()) })
+		}
+		f.must(f.Write(t.Context(), b))
+	}
+	f.must(f.Compact(t.Context(), midnight+past.Hour))
+	var unmarked []taggedRecord
+	for _, name := range f.files("day=*/*/*.parquet") {
+		rows, err := parquet.ReadFile[markedRecord](name)
+		f.must(err)
+		for _, r := range rows {
+			if r.MayRepeat == 0 {
+				unmarked = append(unmarked, r.taggedRecord)
+			}
+		}
+	}
+	byColumns := firstHour
+	byColumns.Needs = func(past.Extent, past.Reach) past.Fields { return allFields }
+	if all, _, _ := f.readAll(byColumns); !same(unmarked, f.given) || len(all) != len(f.given)+want {
+		t.Errorf("%d of %d rows are unmarked, and should be %d of %d", len(unmarked), len(all), len(f.given), len(f.given)+want)
+	}
+}

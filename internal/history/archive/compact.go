@@ -51,7 +51,7 @@ func (a *Archive) merge(ctx context.Context, to *file, files []file) error {
 	inputs := make([]input, len(files))
 	var notes []past.Note
 	var later []schedule.Grace
-	tagged := false
+	widest := plain
 	for i, f := range files {
 		x, data, err := a.readIndex(ctx, f, f.size)
 		if err != nil {
@@ -62,10 +62,12 @@ func (a *Archive) merge(ctx context.Context, to *file, files []file) error {
 			return &fileError{f.path, err}
 		}
 		inputs[i], notes = input{path: f.path, data: data, groups: x.Groups}, append(notes, own...)
-		tagged = tagged || len(x.Groups) > 0 && hasTags(&x.Groups[0], data)
+		if len(x.Groups) > 0 {
+			widest = max(widest, layoutIn(&x.Groups[0], data))
+		}
 		later = append(later, slices.DeleteFunc(x.Later, func(g schedule.Grace) bool { return slices.Contains(later, g) })...)
 	}
-	e := newEncoder(a.City, to.Extent, tagged)
+	e := newEncoder(a.City, to.Extent, widest)
 	if err := a.mergeCells(e, inputs); err != nil {
 		return err
 	}
@@ -92,7 +94,7 @@ func (a *Archive) mergeCells(e *encoder, inputs []input) error {
 		if least.Cell == past.AllCells {
 			return nil
 		}
-		merged = past.Cell{Cell: least.Cell, Tag: least.Tag, Rows: merged.Rows[:0]}
+		merged = least.With(merged.Rows[:0])
 		for i := range inputs {
 			for in := &inputs[i]; len(in.cells) > 0 && in.cells[0].Key() == least; {
 				merged.Rows, in.cells = append(merged.Rows, in.cells[0].Rows...), in.cells[1:]

@@ -23,6 +23,7 @@ type decoder struct {
 	seconds  []int64
 	columns  [7][]int32    // the other fields of a record
 	tags     []reading.Tag // or none
+	marks    []int32       // or none
 	names    []byte
 	nameEnds []uint32
 	rows     past.Rows
@@ -124,6 +125,10 @@ func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, dat
 		}
 	}
 	d.tags = d.tagColumn(pages, d.tags, true)
+	d.marks = d.marks[:0]
+	if pages.hasMore() {
+		d.marks = wideColumn(pages, d.marks, parquet.DeltaBinaryPacked.DecodeInt32)
+	}
 	if pages.err != nil {
 		return nil, damaged("%v", pages.err)
 	}
@@ -135,7 +140,7 @@ func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, dat
 		if len(d.tags) > 0 {
 			tag = d.tags[i]
 		}
-		for ; i < len(d.rows) && (len(d.tags) == 0 || d.tags[i] == tag) && bounds.Contains(grid.Point{X: lons[i], Y: lats[i]}); i++ {
+		for ; i < len(d.rows) && (len(d.tags) == 0 || d.tags[i] == tag && (len(d.marks) == 0 || d.marks[i] == d.marks[first])) && bounds.Contains(grid.Point{X: lons[i], Y: lats[i]}); i++ {
 			r := &d.rows[i] // Field by field, since copying a row that was just put together stalls the processor.
 			r.X, r.Y, r.Speed = uint16(lons[i]-bounds.Min.X), uint16(lats[i]-bounds.Min.Y), reading.Speed(speeds[i])
 			r.Attributes = reading.AttributesOf(reading.Heading(headings[i]+1), reading.Class(classes[i])).With(reading.Cohort(d.columns[cohortColumn][i]))
@@ -144,7 +149,7 @@ func (d *decoder) decode(g *grid.Grid, hour reading.Second, group *rowGroup, dat
 		if i == first {
 			return nil, damaged("a reading lies outside the city")
 		}
-		d.cells = append(d.cells, past.Cell{Cell: cell, Tag: tag, Rows: d.rows[first:i]})
+		d.cells = append(d.cells, past.Cell{Cell: cell, Tag: tag, Rows: d.rows[first:i], MayRepeat: len(d.marks) > 0 && d.marks[first] != 0})
 	}
 	return d.cells, nil
 }
@@ -167,15 +172,14 @@ func pagesOf(group *rowGroup, data []byte) *pages {
 // hasMore reports whether a column is left. Files of 0.9.0 and earlier end before the cohorts, and most others before the tags.
 func (p *pages) hasMore() bool { return len(p.data) > 0 }
 
-// hasTags reports whether a file has that column, given any of its row groups and all its bytes.
-func hasTags(g *rowGroup, file []byte) bool {
+// layoutIn returns the layout of a file, given any of its row groups and all its bytes.
+func layoutIn(g *rowGroup, file []byte) layout {
 	p := pagesOf(g, file[g.Offset:][:g.Size])
-	for range reflect.TypeFor[record]().NumField() {
-		if p.hasMore() {
-			nextColumn[int32](p, nil, false, nil)
-		}
+	columns := 0
+	for ; p.hasMore() && p.err == nil && p.rows > 0; columns++ {
+		nextColumn[int32](p, nil, false, nil)
 	}
-	return p.hasMore()
+	return min(max(plain, layout(columns-reflect.TypeFor[record]().NumField())), marked)
 }
 
 // nextColumn decodes a column into the memory of another, or skips it.

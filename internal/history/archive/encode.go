@@ -34,6 +34,33 @@ type taggedRecord struct {
 	Tag string `parquet:"tag,delta"` // or empty
 }
 
+// A markedRecord is a row of a file in which any reading may repeat an earlier one.
+type markedRecord struct {
+	taggedRecord
+	MayRepeat int32 `parquet:"may_repeat,delta"` // 0 or 1
+}
+
+// A layout says how many columns a file has after those of a record.
+type layout int
+
+const (
+	plain layout = iota
+	tagged
+	marked
+)
+
+// layoutOf returns the least layout that can hold some cells.
+func layoutOf(cells []past.Cell) (l layout) {
+	for _, c := range cells {
+		if c.MayRepeat {
+			return marked
+		} else if c.Tag != reading.NoTag {
+			l = tagged
+		}
+	}
+	return l
+}
+
 const (
 	// A row group is the least that is read. It ends with a cell or a sector, unless that would make it too small or too large.
 	leastGroupRows, mostGroupRows = 4 << 10, 32 << 10
@@ -47,7 +74,7 @@ const (
 type encoder struct {
 	city    *city.City
 	index   index
-	tagged  bool
+	layout  layout
 	data    bytes.Buffer
 	parquet interface {
 		Flush() error
@@ -60,27 +87,36 @@ type encoder struct {
 	group   rowGroup
 	records []record // of that group
 	tags    []string // of those, if the file has that column
+	marks   []int32  // likewise
 
 	keys                    []uint8
 	timed, sectored, sorted past.Rows
 }
 
-func newEncoder(c *city.City, extent past.Extent, tagged bool) *encoder {
-	e := &encoder{city: c, index: index{Extent: extent, Places: placesOf(c)}, tagged: tagged}
-	if !tagged {
+func newEncoder(c *city.City, extent past.Extent, l layout) *encoder {
+	e := &encoder{city: c, index: index{Extent: extent, Places: placesOf(c)}, layout: l}
+	switch l {
+	case plain:
 		writeAs(e, func() []record { return e.records })
-		return e
+	case tagged:
+		writeWider(e, func(i int) taggedRecord { return taggedRecord{e.records[i], e.tags[i]} })
+	case marked:
+		writeWider(e, func(i int) markedRecord { return markedRecord{taggedRecord{e.records[i], e.tags[i]}, e.marks[i]} })
 	}
-	var rows []taggedRecord
-	writeAs(e, func() []taggedRecord {
+	return e
+}
+
+// writeWider is writeAs for rows that have more than a record.
+func writeWider[R any](e *encoder, row func(i int) R) {
+	var rows []R
+	writeAs(e, func() []R {
 		rows = rows[:0]
-		for i, r := range e.records {
-			rows = append(rows, taggedRecord{r, e.tags[i]})
+		for i := range e.records {
+			rows = append(rows, row(i))
 		}
-		e.tags = e.tags[:0]
+		e.tags, e.marks = e.tags[:0], e.marks[:0]
 		return rows
 	})
-	return e
 }
 
 // writeAs gives the encoder's file the columns of some type of row.
@@ -111,7 +147,7 @@ func (e *encoder) add(c past.Cell) {
 	}
 	start, ends := 0, sortByKeys(&e.sectored, c.Rows, e.keys)
 	for _, end := range ends[:quarters*reading.NumSectors] {
-		e.addRows(past.Cell{Cell: c.Cell, Tag: c.Tag, Rows: e.sectored[start:end]}, quarters*(end-start))
+		e.addRows(c.Key().With(e.sectored[start:end]), quarters*(end-start))
 		start = end
 	}
 }
@@ -145,6 +181,10 @@ func (e *encoder) addRows(c past.Cell, density int) {
 	}
 	extent, corner := e.index.Extent, e.city.Grid.Bounds(c.Cell).Min
 	hour, tag := past.HourOf(extent.From), c.Tag.String()
+	var mark int32
+	if c.MayRepeat {
+		mark = 1
+	}
 	for _, r := range e.byTile(c.Rows, density) {
 		arrival := hour + reading.Second(r.Arrival)
 		if arrival < extent.From || arrival >= extent.To {
@@ -158,8 +198,8 @@ func (e *encoder) addRows(c past.Cell, density int) {
 			Second: int64(arrival) - int64(r.Age), Lon: corner.X + int32(r.X), Lat: corner.Y + int32(r.Y), Speed: int32(r.Speed),
 			Heading: int32(r.Attributes.Heading()) - 1, Class: int32(r.Attributes.Class()), Age: int32(r.Age), Cohort: int32(r.Attributes.Cohort()),
 		})
-		if e.tagged {
-			e.tags = append(e.tags, tag)
+		if e.layout != plain {
+			e.tags, e.marks = append(e.tags, tag), append(e.marks, mark)
 		}
 		if len(e.records) == mostGroupRows {
 			e.endGroup()

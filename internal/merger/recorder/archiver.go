@@ -58,6 +58,7 @@ type piece struct {
 	past.Extent
 	busy   bool // it is being read or written
 	again  bool // it was written before, and the store has lost or damaged it
+	whole  bool // some reading of it has lacked nothing
 	readAt time.Duration
 	block  *past.Block // once it has been read
 
@@ -216,12 +217,16 @@ func (a *Archiver) check() {
 // The home's own seals must show that the retention has passed, since stations also lack the frames that are yet to be made.
 func (a *Archiver) read(now node.Now, p *piece) {
 	p.busy, p.readAt = true, now.Mono
+	earlier := a.unreadBefore(p)
 	a.Source.Read(now, source.Request{Extent: p.Extent, Priority: fetch.Bulk, Patience: readPatience}, func(now node.Now, r source.Result) {
 		p.busy, p.unheard, p.mayCome = false, r.Unheard, r.MayCome
+		p.whole = p.whole || r.Complete()
 		if p.lostAt = cmp.Or(p.lostAt, a.newest); r.Complete() || len(r.Unheard) > 0 || r.MayCome {
 			p.lostAt = 0
 		}
 		switch {
+		case mayLackMarks(r.Block, earlier):
+			a.retry(p)
 		case r.Complete():
 			p.block = r.Block
 		case p.again: // The next search finds it again.
@@ -232,10 +237,39 @@ func (a *Archiver) read(now node.Now, p *piece) {
 			a.Log.Error("no station has some frames, so the archive records them as missing", "station", p.Home, "from", p.From, "to", p.To)
 			p.block = r.Block
 		default:
-			p.tries++
-			p.retryAt = a.newest + min(reading.Second(1)<<min(p.tries, 10), longestRetry)
+			a.retry(p)
 		}
 		a.work(now)
+	})
+}
+
+func (a *Archiver) retry(p *piece) {
+	p.tries++
+	p.retryAt = a.newest + min(reading.Second(1)<<min(p.tries, 10), longestRetry)
+}
+
+// unreadBefore returns the earlier pieces of a piece's home that may have a second which was given up without the view showing it.
+func (a *Archiver) unreadBefore(p *piece) (earlier []*piece) {
+	for _, other := range a.pieces {
+		if other.Home == p.Home && other.To <= p.From && !other.whole && !other.again && other.block == nil {
+			earlier = append(earlier, other)
+		}
+	}
+	return earlier
+}
+
+// mayLackMarks reports whether a block has unmarked readings from before the end of a piece that has never been read whole.
+// A merger that is cut off from the coordinators knows of no give-up. But it cannot get the unused second, which lies between a reading's own and its second copy.
+func mayLackMarks(b *past.Block, earlier []*piece) bool {
+	var end reading.Second
+	for _, p := range earlier {
+		if !p.whole {
+			end = max(end, p.To)
+		}
+	}
+	hour := past.HourOf(b.From)
+	return end != 0 && slices.ContainsFunc(b.Cells, func(c past.Cell) bool {
+		return !c.MayRepeat && slices.ContainsFunc(c.Rows, func(r past.Row) bool { return r.Second(hour) < end })
 	})
 }
 

@@ -18,7 +18,7 @@ func (j *job) block() *past.Block {
 	rows := make(map[past.Key]*past.Rows, len(counts))
 	b.Cells = make([]past.Cell, len(counts))
 	for i, key := range slices.SortedFunc(maps.Keys(counts), past.Key.Compare) {
-		b.Cells[i] = past.Cell{Cell: key.Cell, Tag: key.Tag, Rows: make(past.Rows, 0, counts[key])}
+		b.Cells[i] = key.With(make(past.Rows, 0, counts[key]))
 		rows[key] = &b.Cells[i].Rows
 	}
 	var notes past.Notebook
@@ -28,7 +28,7 @@ func (j *job) block() *past.Block {
 		}
 		n.describe(&notes)
 		for s := range n.shares {
-			for key, run := range runsOf(s) {
+			for key, run := range n.runsOf(s) {
 				*rows[key] = n.appendRows(*rows[key], s, run[0], run[1])
 			}
 		}
@@ -45,7 +45,7 @@ func (j *job) countRows() (end reading.Second, counts map[past.Key]int) {
 			return n.arrival, counts
 		}
 		for s := range n.shares {
-			for key, run := range runsOf(s) {
+			for key, run := range n.runsOf(s) {
 				counts[key] += run[1] - run[0]
 			}
 			total += len(s.Speeds)
@@ -54,21 +54,34 @@ func (j *job) countRows() (end reading.Second, counts map[past.Key]int) {
 	return j.To, counts
 }
 
-// runsOf yields where each run of a share's readings with one tag starts and ends.
-func runsOf(s *frame.Share) iter.Seq2[past.Key, [2]int] {
+// runsOf yields where each run of a share's readings with one key starts and ends.
+func (n *need) runsOf(s *frame.Share) iter.Seq2[past.Key, [2]int] {
 	return func(yield func(past.Key, [2]int) bool) {
 		for start, end := 0, 0; start < len(s.Speeds); start = end {
-			if len(s.Tags) == 0 {
+			key := past.Key{Cell: s.Cell, Tag: s.TagAt(start), MayRepeat: n.mayRepeat(s, start)}
+			if len(s.Tags) == 0 && len(n.job.givenUp) == 0 {
 				end = len(s.Speeds)
 			}
-			for end < len(s.Tags) && s.Tags[end] == s.Tags[start] {
+			for end < len(s.Speeds) && s.TagAt(end) == key.Tag && n.mayRepeat(s, end) == key.MayRepeat {
 				end++
 			}
-			if !yield(past.Key{Cell: s.Cell, Tag: s.TagAt(start)}, [2]int{start, end}) {
+			if !yield(key, [2]int{start, end}) {
 				return
 			}
 		}
 	}
+}
+
+// mayRepeat reports whether a share's reading was saved without a look into lost frames, which a merger may have archived.
+func (n *need) mayRepeat(s *frame.Share, i int) bool {
+	for _, span := range n.job.givenUp {
+		if i < len(s.Ages) && n.arrival > span.Through {
+			if own := n.arrival - reading.Second(s.Ages[i]); span.From <= own && own <= span.Through {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // shares yields those that were taken, if they have readings.

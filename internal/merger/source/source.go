@@ -77,6 +77,7 @@ type job struct {
 	needs      []*need // by second of arrival; empty if no cell is wanted
 	open       int     // needs that are not complete
 	sketched   []Sketched
+	givenUp    []view.Span // the own seconds of the home's readings that may have been saved again; set at the end
 	progressAt time.Duration
 	denied     bool // some station has said that it lacks a frame
 	ended      bool
@@ -224,6 +225,7 @@ func (s *Source) endJobs(over func(*job) bool) {
 			for n := range j.unmet {
 				n.oldestMissing = s.oldestMissing(n)
 			}
+			j.givenUp = s.givenUpIn(j.Home)
 			s.Env.Background(func() {
 				r.Block = j.block()
 				r.Sketched = slices.DeleteFunc(j.sketched, func(s Sketched) bool { return s.Second >= r.To })
@@ -266,6 +268,19 @@ func (s *Source) mayCome(j *job) bool {
 func (s *Source) isGivenUp(group city.GroupID, arrival reading.Second) bool {
 	doubt, _ := epoch.DoubtAt(s.View.Groups[group].Epochs, arrival)
 	return doubt.GivenUp
+}
+
+// givenUpIn returns, for each epoch of a shard that was given up, the seconds of which its lost frames may have readings.
+func (s *Source) givenUpIn(shard city.ShardID) (spans []view.Span) {
+	for _, group := range s.View.Homes.Ever(shard) {
+		epochs := s.View.Groups[group].Epochs
+		for i := range epochs {
+			if e := &epochs[i]; e.GivenUp && slices.Contains(e.Homes(), shard) {
+				spans = append(spans, view.Span{From: e.Oldest, Through: e.End - 1})
+			}
+		}
+	}
+	return spans
 }
 
 func (s *Source) lacksOnlyGivenUp(j *job) bool {

@@ -63,20 +63,35 @@ type Cell struct {
 	Cell grid.Cell
 	Rows Rows
 	Tag  reading.Tag `cbor:",omitempty"`
+
+	// MayRepeat says that the readings were saved after their seconds were given up, so an earlier block may have them too.
+	// No complete answer counts them. It is for those who read the archive's files themselves.
+	MayRepeat bool `cbor:"-"`
 }
 
 // A Key tells the Cells of a block apart.
 type Key struct {
-	Cell grid.Cell
-	Tag  reading.Tag
+	Cell      grid.Cell
+	Tag       reading.Tag
+	MayRepeat bool
 }
 
 // Key returns the cell's.
-func (c *Cell) Key() Key { return Key{c.Cell, c.Tag} }
+func (c *Cell) Key() Key { return Key{c.Cell, c.Tag, c.MayRepeat} }
 
-// Compare orders keys by cell, and then by tag.
+// With returns the Cell that has a key and some rows.
+func (k Key) With(rows Rows) Cell { return Cell{k.Cell, rows, k.Tag, k.MayRepeat} }
+
+// Compare orders keys by cell, and then by tag. One that may repeat comes after its like.
 func (k Key) Compare(other Key) int {
-	return cmp.Or(cmp.Compare(k.Cell, other.Cell), cmp.Compare(k.Tag, other.Tag))
+	order := cmp.Or(cmp.Compare(k.Cell, other.Cell), cmp.Compare(k.Tag, other.Tag))
+	switch {
+	case order != 0 || k.MayRepeat == other.MayRepeat:
+		return order
+	case k.MayRepeat:
+		return 1
+	}
+	return -1
 }
 
 // A Row is a reading without its vehicle.
@@ -129,10 +144,10 @@ func Blocks(c *city.City, from, to reading.Second, readings []reading.Reading) [
 	for i := range readings {
 		r := &readings[i]
 		cell, x, y := c.Grid.Locate(r.Position)
-		rows := byCell[Key{cell, r.Tag}]
+		rows := byCell[Key{Cell: cell, Tag: r.Tag}]
 		if rows == nil {
 			rows = new(Rows)
-			byCell[Key{cell, r.Tag}] = rows
+			byCell[Key{Cell: cell, Tag: r.Tag}] = rows
 		}
 		*rows = append(*rows, Row{X: x, Y: y, Speed: r.Speed, Attributes: r.Attributes, Arrival: uint16(r.Second() % Hour)})
 	}
@@ -142,7 +157,7 @@ func Blocks(c *city.City, from, to reading.Second, readings []reading.Reading) [
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(byCell), Key.Compare) {
 		i, _ := c.Index(c.Shard(key.Cell))
-		blocks[i].Cells = append(blocks[i].Cells, Cell{key.Cell, *byCell[key], key.Tag})
+		blocks[i].Cells = append(blocks[i].Cells, key.With(*byCell[key]))
 	}
 	return blocks
 }
