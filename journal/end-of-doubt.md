@@ -71,10 +71,8 @@ After two real deaths it can be the last second or so, which a merger has and th
 
 A merger marks a row whose own second is from `Oldest` through the last second of a given-up epoch of its shard, and which arrived after that. Most marked rows have no other copy, so the manual's query, which leaves them out, gives a lower bound for that time.
 
-The first design stopped there, and trusted the merger's view. That fails in two ways:
-
-- A merger that is cut off from the coordinators gets the new frames, and knows of no give-up. But it can never read the piece with the unused second. So a piece now waits while it has unmarked rows from before the end of an earlier piece that was never read whole. Stations keep those frames anyway.
-- With the store away for long, the coordinators could forget the epoch before the new copies were archived. They now keep it for one more `late_s`.
+The first design stopped there, and trusted the merger's view. But a merger that is cut off from the coordinators gets the new frames, and knows of no give-up. It can never read the piece with the unused second. So a piece now waits while it has unmarked rows from before the end of an earlier piece that was never read whole. Stations keep those frames anyway.
+We also feared that the coordinators could forget the epoch before the new copies were archived. They cannot: they already keep epochs for `late_s` behind the archive.
 
 ## Volumes
 

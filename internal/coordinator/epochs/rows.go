@@ -42,9 +42,6 @@ func (g *group) forgetOld() {
 	}
 	for len(g.row.Epochs) > 1 && g.row.Epochs[0].End != 0 && g.row.Epochs[0].End < oldest {
 		e := g.row.Epochs[0]
-		if e.GivenUp && e.End+g.View.City.Schedule.Late() >= oldest {
-			return // Mergers need it to mark the readings that were saved again, until all of those are archived.
-		}
 		if !e.Closed {
 			g.Log.Warn("forgetting an epoch whose last seconds were never settled", "group", g.id, "epoch", e.Number)
 		}

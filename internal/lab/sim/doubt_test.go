@@ -2,18 +2,23 @@ package sim_test
 
 import (
 	"cmp"
+	"context"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -31,6 +36,43 @@ func (c *cluster) noteTakenAgain(r reading.Reading, status reading.Status) {
 	c.tally["readings taken after a give-up"]++
 	if c.takenAgain[r] = cmp.Or(c.takenAgain[r], status); c.takenAgain[r] != status {
 		c.violation("a reading of %.3f is taken again twice", at(r.Time))
+	}
+}
+
+// checkUnmarkedRows requires the archive to have no reading that was taken again twice, but for the rows that are marked.
+func (c *cluster) checkUnmarkedRows() {
+	type shown struct {
+		second reading.Second
+		place  grid.Point
+		speed  reading.Speed
+	}
+	room := map[shown]int{}
+	for r := range c.takenAgain {
+		room[shown{r.Second(), r.Position, r.Speed}]++
+	}
+	a := archive.Archive{Store: c.files, Cluster: c.view.Cluster.ID, City: c.view.City, Log: slog.New(slog.DiscardHandler)}
+	l, err := a.List(context.Background())
+	must(err)
+	for _, home := range a.City.Stations {
+		for hour := past.HourOf(c.view.Cluster.First); hour <= c.Second(); hour += past.Hour {
+			_, err := l.Read(context.Background(), archive.Want{Extent: past.Extent{Home: home.ID, From: hour, To: hour + past.Hour}}, func(b *past.Block) {
+				for _, cell := range b.Cells {
+					corner := a.City.Grid.Bounds(cell.Cell).Min
+					for _, r := range cell.Rows {
+						row := shown{r.Second(hour), grid.Point{X: corner.X + int32(r.X), Y: corner.Y + int32(r.Y)}, r.Speed}
+						switch left, taken := room[row]; {
+						case cell.MayRepeat:
+							c.tally["archived rows that may repeat"]++
+						case taken && left == 0:
+							c.violation("a reading of second %.0f is in two unmarked rows", atSecond(row.second))
+						case taken:
+							room[row]--
+						}
+					}
+				}
+			})
+			must(err)
+		}
 	}
 }
 
@@ -172,13 +214,14 @@ func TestLateReadingsAreTakenOnceLostMachinesAreGivenUp(t *testing.T) {
 		if before := c.view.Cluster.Archive.Before; before < archivable/binS*binS {
 			c.violation("the archive has got only to %.0f", atSecond(before))
 		}
+		c.checkUnmarkedRows()
 		c.audit()
 		for _, sub := range c.subscribers {
 			if got := sub.got[q]; sub.subscribesTo(q) && (len(got) == 0 || got[0].Status != api.Incomplete) {
 				c.violation("a window that was given up is answered: %+v", got)
 			}
 		}
-	}, []string{"readings taken after a give-up", "coordinator: giving up the seconds that are in doubt", "coordinator: moved a shard"})
+	}, []string{"readings taken after a give-up", "archived rows that may repeat", "coordinator: giving up the seconds that are in doubt", "coordinator: moved a shard"})
 }
 
 func TestDoubtReachesBackOnlyAsFarAsReadingsAreLate(t *testing.T) {
