@@ -94,7 +94,7 @@ func (d gracedDay) askAt(now, bins int, partial bool) (got Answer) {
 func TestAdoptedBinsNeedAllTheirAdditionsWhateverTheCitysGraces(t *testing.T) {
 	d := newGracedDay(t, 4)
 	d.times = schedule.New(500, 60, 3600)
-	if a := d.askAt(4, 2, false); a.Count != 6 || a.MayGrow {
+	if a := d.askAt(4, 2, false); a.Count != 6 || a.MayGrow || a.CutoffMS != binOfWednesday(4).UnixMilli()+500 {
 		t.Errorf("two bins with their additions: %+v", a)
 	}
 	if a := d.askAt(4, 4, false); a.Status != answer.Incomplete || a.Covered != 0.5 {

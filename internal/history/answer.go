@@ -311,7 +311,7 @@ func (c *chunk) answer(query, step int, s *total) {
 		if a.Status != answer.Withheld {
 			a.CloseCalls = s.closeCalls
 		}
-		a.CutoffMS = c.period.times.Cutoff(c.period.arrivedBefore(step), 0)
+		a.CutoffMS = c.period.times.Cutoff(max(c.period.arrivedBefore(step), s.additionsEnd), 0)
 		a.MayGrow = s.mayGrow || s.bins < selected && c.period.times.Late() > 0
 		s.facts.Unobserved += float64(selected - s.bins)
 		s.facts.Describe(&a.Answer, float64(selected), s.window.Totals().Count)

@@ -162,7 +162,7 @@ func (p *Period) arrivedBefore(step int) reading.Second {
 }
 
 // additionsBeforeMS returns the time before which a step counts the additions.
-// A city without a late_s may have an earlier cluster's. Its cut-offs never move on, so its bins need them all.
+// A city without a late_s may have an earlier cluster's. Its cut-offs never move on, so its bins need them all, and an answer states the cut-off of the last.
 func (p *Period) additionsBeforeMS(step int) int64 {
 	if p.times.Late() == 0 && p.earlier == nil {
 		return math.MaxInt64

@@ -16,7 +16,7 @@ func (h *History) plan(c *catalog, p *Period) (sources []source) {
 			return nil
 		}
 		for from := days.from; from < days.to; from += length {
-			if step := p.stepOfAll(span{from, from + length}); step == severalSteps || step != noStep && lastArrivalOf(files) >= p.additionsBeforeMS(step) {
+			if step := p.stepOfAll(span{from, from + length}); step == severalSteps || step != noStep && lastArrivalOf(files) >= p.arrivedBefore(step).Millis() {
 				return nil
 			}
 		}

@@ -42,6 +42,8 @@ type wholeBins struct {
 
 	closeCalls uint64 // only of segments
 
+	additionsEnd reading.Second // of the last bin of arrival that was added, or 0. Stored sums do not have it.
+
 	unfinished  int            // further bins, which lack an addition
 	lackingFrom reading.Second // the first bin of arrival that those lack, or 0
 }
@@ -51,7 +53,7 @@ func (w *wholeBins) add(other *wholeBins) {
 	w.mayGrow, w.standingUnknown = w.mayGrow || other.mayGrow, w.standingUnknown || other.standingUnknown
 	w.silent, w.unjudgedUnknown = w.silent+other.silent, w.unjudgedUnknown || other.unjudgedUnknown
 	w.facts.Add(other.facts)
-	w.closeCalls += other.closeCalls
+	w.closeCalls, w.additionsEnd = w.closeCalls+other.closeCalls, max(w.additionsEnd, other.additionsEnd)
 	w.fullest, w.unjudgedBins = max(w.fullest, other.fullest), w.unjudgedBins+other.unjudgedBins
 	w.unfinished, w.lackingFrom = w.unfinished+other.unfinished, earlierOf(w.lackingFrom, other.lackingFrom)
 }
@@ -92,6 +94,9 @@ func (c *chain) next(b *Bin, arrivedBeforeMS int64, visit func(*term)) {
 		return
 	}
 	t.fullest = b.Count
+	if b.ArrivalMS != 0 {
+		t.additionsEnd = b.Arrival() + t.binLength
+	}
 	for i := range c.held {
 		t.fullest += c.held[i].totals.Count
 		visit(&c.held[i])

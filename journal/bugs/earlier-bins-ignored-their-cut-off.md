@@ -11,7 +11,7 @@ With a `late_s` of six hours that is the last six hours of every deleted query. 
 which for a deleted query stays at its deletion. The additions that were due after the deletion are never written, so those bins waited for ever.
 
 **Fix.** In a city with a `late_s`, such a bin is cut off like any other. A restore raises `late_s` to the backup's, so that covers every move.
-A city without one can have additions only if 0.9.0 copied them there. It still counts them all, and states its usual cut-off; those answers are `final`.
+A city without one can still have an earlier cluster's additions, as when 0.9.0 copied them there. It counts them all. At first it went on stating its usual cut-off, which was too early. It now states that of the last addition.
 
 **A relative.** A later run of the same check found such a bin stated with the wrong `network_version`, though its numbers were right for the true one. Where a request read bins of two versions,
 each step's was looked up in the view, and a new cluster's view has only the newest. Such a step now states none.
