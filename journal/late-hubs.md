@@ -107,10 +107,11 @@ A trace of a third of `depot` on four stations, with routing senders and 200 que
 | Acknowledgements' p99 | 746 | 574 |
 
 **A late feed never pauses.** So some readings always came between the closing commit and the seal, and each seal waited for a sync, a new frame and its difference from the speculative one. An answer waits for the slowest of all those disks.
-With a `late_s` the writer now closes the second at its last commit, 25 ms before the seal. What comes after that is saved as delayed, and counts a second later: about one reading in 400 of `depot`.
+With a `late_s` the writer now closes the second at its last commit, 25 ms before the seal, or 12 with a short grace. What comes after that is saved as delayed, and counts a second later: about one reading in 400 of `depot`.
 That was always so for a reading that reached another station in the last 50 ms, and the promise is 150. The seal itself is not moved. A writer that awaits a router, or doubts its clock, closes as before.
 
-At first it did so with a short grace too, at the round. That took the acks' p99 of `swift` on 64 stations from 547 ms to 989, for no quicker answers. Without it they are at 550. The cause was not found.
+With a short grace this has a cost: it took the acks' p99 of `swift` on 64 stations from 547 ms to 989, for no quicker answers. [Not closing early there](../experiments/late-close-with-a-short-grace.patch) gave 550, and was undone.
+With that patch, an emptied station on narrow uplinks is not healthy within its 150 s (seed 3 of `TestAnEmptiedStationOnNarrowUplinksIsHealthyWithinMinutes`, whose grace is 200 ms). Neither cause was found.
 
 **A writer's own batches missed their round.** Its router handed them over at the commit, when their search of the disk had only begun. So they took an extra commit, and counted a second later. All delayed batches now go at the round's first step.
 

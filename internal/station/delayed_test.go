@@ -420,7 +420,7 @@ func TestAnIndexThatIsDamagedOnDiskIsMadeAgain(t *testing.T) {
 }
 
 func TestReadingsThatComeAfterTheLastCommitAreDelayedAndHoldUpNoSeal(t *testing.T) {
-	for _, grace := range []time.Duration{500 * ms, 700 * ms} {
+	for _, grace := range []time.Duration{500 * ms, 150 * ms} {
 		c := newCluster(t, 1, withLate, func(f *city.File) { f.GraceMS = int(grace / ms) })
 		writer := c.members(0)[0]
 		c.Run(5 * sec)

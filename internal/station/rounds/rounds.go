@@ -150,10 +150,9 @@ func (s *Schedule) NextRound(now node.Now, writer city.StationID) time.Duration 
 func (s *Schedule) ClosingCommit() time.Duration { return s.SealAt - s.closeMargin()/2 }
 
 // LastCommit returns when a writer with a late_s takes the last readings of the coming seal's second. Later ones are saved as delayed readings.
-// With a short grace it is Never: to close early then made one ack in a hundred a round later (journal/late-hubs.md).
 func (s *Schedule) LastCommit() time.Duration {
 	if s.closeIsRound() {
-		return Never
+		return s.SealAt - time.Duration(s.lead(s.pacer))*time.Millisecond
 	}
 	return s.ClosingCommit()
 }
