@@ -65,9 +65,13 @@ type commands struct {
 }
 
 func main() {
-	program.Run(&commands{}, os.Args[1:],
+	program.Run(&commands{}, os.Args[1:], parserOptions()...)
+}
+
+func parserOptions() []kong.Option {
+	return []kong.Option{
 		kong.Description("Standing percentile queries over live vehicle speeds, with guaranteed bounds."),
 		kong.Vars{"version": describeVersion()},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-	)
+	}
 }

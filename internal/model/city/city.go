@@ -46,54 +46,66 @@ type Station struct {
 	Lat float64   `json:"lat"`
 }
 
-// A File is the city file. It is fixed when a cluster is bootstrapped.
+// A File is the city file. Most of it is fixed when a cluster is bootstrapped. The comments of its fields make docs/reference/settings.md.
 type File struct {
-	BBox     []float64 `json:"bbox"`     // west, south, east, north
-	Stations []Station `json:"stations"` // each has a shard; in a data centre they are only the shards' centres
-	// Shards, unless 0, says that the stations are in a data centre, and have no places. It is the most groups that the cluster can have.
+	// BBox is the city's west, south, east and north, in degrees.
+	BBox []float64 `json:"bbox"`
+	// Stations lists at least three roadside stations, each with an id, a lon and a lat. Each has a shard: the cells that are nearest to it.
+	Stations []Station `json:"stations"`
+	// Shards is given in place of Stations for a data centre, whose stations have no places. It is the most groups that the cluster can have, from 3 to 4,096.
 	Shards int `json:"shards,omitempty"`
 
-	// TimeZone is the IANA name of the zone of the city's clocks. The one in force is the view's, since an administrator can set another.
+	// TimeZone is the IANA name of the zone of the city's clocks. "gridline time-zone" sets another on a running cluster.
 	TimeZone string `json:"time_zone,omitempty"`
 
-	CellM   float64 `json:"cell_m,omitempty"`   // side of a cell; by default about 50 cells a station
-	GraceMS int     `json:"grace_ms,omitempty"` // from a second's end to its seal
+	// CellM is the side of a cell, in metres. By default there are about 50 cells for each shard. Areas are exact whatever it is.
+	CellM float64 `json:"cell_m,omitempty"`
+	// GraceMS is the time from a second's end to its seal. Every answer waits at least so long.
+	GraceMS int `json:"grace_ms,omitempty"`
 
-	// LateS is for how many seconds after its seal a second's readings are still saved. It can be raised, but not lowered.
+	// LateS is for how many seconds after its seal a second's readings are still saved. "gridline late raise" raises it, and it cannot be lowered.
 	//
 	// It is 0 in a file without it, as suits roadside radios: answers are then final, and vehicles' ids go sooner.
 	// Set it for any other feed, as "gridline init" does (journal/one-setting.md).
 	LateS int `json:"late_s,omitempty"`
-	// LaterGracesMS sets LateS to its largest value, less the first grace and rounded up.
+	// LaterGracesMS sets LateS to its largest value, less GraceMS and rounded up.
 	LaterGracesMS []int `json:"later_graces_ms,omitempty"`
 
-	CommitMS       int `json:"commit_ms,omitempty"`        // between a station's commits
-	RetentionS     int `json:"retention_s,omitempty"`      // how long frames are kept
-	ResendHorizonS int `json:"resend_horizon_s,omitempty"` // how long a reading's status can be looked up
-	HistoryBinS    int `json:"history_bin_s,omitempty"`    // the length of a bin of history
-	HistoryDays    int `json:"history_days,omitempty"`     // how long bins are kept
+	// CommitMS is the time between a station's commits, for which an acknowledgement waits. A shorter one costs CPU.
+	// Without a LateS, the default is at most GraceMS.
+	CommitMS int `json:"commit_ms,omitempty"`
+	// RetentionS is how long stations keep readings, and so the longest window.
+	RetentionS int `json:"retention_s,omitempty"`
+	// ResendHorizonS is how long a sender can learn what became of a reading by sending it again.
+	// The default and the least grow by the whole seconds of GraceMS.
+	ResendHorizonS int `json:"resend_horizon_s,omitempty"`
+	// HistoryBinS is the length of a bin of history. It must divide 900.
+	HistoryBinS int `json:"history_bin_s,omitempty"`
+	// HistoryDays is how long bins are kept.
+	HistoryDays int `json:"history_days,omitempty"`
 
-	// AutonomyS is for how long pairs go on saving without a coordinator, and so how long a group waits that has lost all its members.
+	// AutonomyS is for how long groups go on saving without a coordinator, and so how long a group waits that has lost all its members.
+	// It is an hour by default, and may be from 15 s to a week.
 	AutonomyS int `json:"autonomy_s,omitempty"`
 
-	// CentreMbit is the width of a link to the centre that all stations share, or 0 if it is wide or not known.
+	// CentreMbit is the width of a link to the centre that all stations share, or 0 if the link is wide or its width is not known.
 	CentreMbit float64 `json:"centre_mbit,omitempty"`
 
-	// UplinkMbit is the least width of the stations' uplinks, or 0 if it is not known. Only wide ones let a few stations keep all shards.
+	// UplinkMbit is the least width of the stations' uplinks, or 0 if it is not known. Only wide uplinks let a few hubs keep all shards.
 	UplinkMbit float64 `json:"uplink_mbit,omitempty"`
 
-	// HistoryHoldS limits for how long stations hold frames beyond the retention while history lacks their bins.
+	// HistoryHoldS limits for how long stations hold readings beyond RetentionS while history lacks their bins.
 	//
 	// It is 0, for no limit, because those bins are then lost. Set it if stations should rather take new readings than keep old ones,
-	// once their disks are nearly full. See journal/bugs/history-gives-up-bins-that-stations-had.md.
+	// once their disks are nearly full (journal/bugs/history-gives-up-bins-that-stations-had.md).
 	HistoryHoldS int `json:"history_hold_s,omitempty"`
 
-	// ArchiveDays is for how long sealed readings are kept in the store of history, so that any place can be asked about afterwards.
+	// ArchiveDays is for how long readings are kept in the store of history, so that any place can be asked about afterwards.
 	//
 	// It is off because a reading takes 5 to 7 bytes, and because a lone vehicle can be followed in the files. Turn it on
-	// if the store has the room, and only trusted people can read it. See journal/archive.md.
+	// if the store has the room, and only trusted people can read it (journal/archive.md).
 	ArchiveDays int `json:"archive_days,omitempty"`
-	// ArchiveMinCount is the least min_count of all but administrators, while the archive is on.
+	// ArchiveMinCount is the least min_count of all but administrators, while the archive is on. The default is then 30.
 	ArchiveMinCount int `json:"archive_min_count,omitempty"`
 }
 
@@ -261,17 +273,36 @@ func (f *File) applyDefaults(box grid.Box) error {
 	if least, most := 15, 7*86400; f.AutonomyS != 0 && (f.AutonomyS < least || f.AutonomyS > most) {
 		return fmt.Errorf("autonomy_s: %d is not between %d and %d", f.AutonomyS, least, most)
 	}
+	for _, n := range f.Numbers() {
+		if *n.Value == 0 {
+			*n.Value = n.Default
+		}
+		if *n.Value < n.Least || *n.Value > n.Most {
+			return fmt.Errorf("%s: %d is not from %d to %d", n.Name, *n.Value, n.Least, n.Most)
+		}
+	}
+	if 900%f.HistoryBinS != 0 {
+		return fmt.Errorf("history_bin_s: %d does not divide 900, so bins would not add up to quarter hours", f.HistoryBinS)
+	}
+	return nil
+}
+
+// A Number is a setting that is a whole number within a range.
+type Number struct {
+	Name                 string
+	Value                *int
+	Default, Least, Most int
+}
+
+// Numbers returns the file's whole numbers, with the defaults and ranges that they have beside its other settings.
+func (f *File) Numbers() []Number {
 	// By default the grace holds two commits, which gives a reading that went to the wrong owner time to reach the right
 	// one. A late_s gives it that time anyway.
 	commitMS := min(500, cmp.Or(f.GraceMS, DefaultGraceMS))
 	if f.LateS > 0 || len(f.LaterGracesMS) > 0 {
 		commitMS = 500
 	}
-	for _, s := range []struct {
-		name                  string
-		value                 *int
-		fallback, least, most int
-	}{
+	return []Number{
 		{"grace_ms", &f.GraceMS, DefaultGraceMS, 50, schedule.MaxFirstMS},
 		{"late_s", &f.LateS, 0, 0, int(schedule.MaxDelay)},
 		{"commit_ms", &f.CommitMS, commitMS, 10, 1000},
@@ -282,18 +313,7 @@ func (f *File) applyDefaults(box grid.Box) error {
 		{"history_hold_s", &f.HistoryHoldS, 0, 0, math.MaxInt32},
 		{"archive_days", &f.ArchiveDays, 0, 0, 36_500},
 		{"archive_min_count", &f.ArchiveMinCount, defaultArchiveMinCount * min(f.ArchiveDays, 1), 0, math.MaxInt32},
-	} {
-		if *s.value == 0 {
-			*s.value = s.fallback
-		}
-		if *s.value < s.least || *s.value > s.most {
-			return fmt.Errorf("%s: %d is not from %d to %d", s.name, *s.value, s.least, s.most)
-		}
 	}
-	if 900%f.HistoryBinS != 0 {
-		return fmt.Errorf("history_bin_s: %d does not divide 900, so bins would not add up to quarter hours", f.HistoryBinS)
-	}
-	return nil
 }
 
 // ArchivePiece is how many seconds of arrival a merger writes to one file of the archive. They should fit in its cache of frames.
