@@ -52,7 +52,8 @@ func TestAnAgeIsExactOnAStreamThatIsOlderThanARaise(t *testing.T) {
 func TestShedReadingsAreResentOnlyWhileTheyCanBeSaved(t *testing.T) {
 	sends := map[uint64]int{}
 	station := startLateStation(t, func(r client.Reading) client.ReadingStatus {
-		if sends[r.Vehicle]++; sends[r.Vehicle] <= 2 {
+		sends[r.Vehicle]++
+		if sends[r.Vehicle] <= 2 {
 			return client.Shed
 		}
 		return client.Saved
@@ -85,7 +86,8 @@ func TestABacklogGoesByHowNearEachReadingIsToEitherEndOfLateS(t *testing.T) {
 	}
 	station.mu.Lock()
 	defer station.mu.Unlock()
-	if ages = slices.Compact(ages); !slices.Equal(ages, slices.Insert(want, 5, want[0])) {
+	ages = slices.Compact(ages)
+	if !slices.Equal(ages, slices.Insert(want, 5, want[0])) {
 		t.Errorf("they came in the order %v", ages)
 	}
 }

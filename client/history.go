@@ -72,7 +72,8 @@ func (c *Client) DeletedQueries(ctx context.Context, id string) (all []api.Delet
 	for ; ; parameters.Set("before", fmt.Sprint(all[len(all)-1].Generation)) {
 		var page api.DeletedQueries
 		err := c.call(ctx, http.MethodGet, "/v1/history/deleted?"+parameters.Encode(), nil, &page)
-		if all = append(all, page.Queries...); err != nil || !page.More || len(page.Queries) == 0 {
+		all = append(all, page.Queries...)
+		if err != nil || !page.More || len(page.Queries) == 0 {
 			return all, err
 		}
 	}

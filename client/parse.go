@@ -125,7 +125,8 @@ func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 	}
 	a.Thin = s.has(`,"thin":true`)
 	a.CutoffMS = int64(s.skip(`,"cutoff_ms":`).integer())
-	if a.Final = s.has(`,"final":true`); !a.Final {
+	a.Final = s.has(`,"final":true`)
+	if !a.Final {
 		s.skip(`,"final":false`)
 	}
 	if s.has(`,"imported":`) {
@@ -224,7 +225,8 @@ func (s *scanner) readLacks(a *api.Answer) {
 	}
 	for more := s.has(`,"doubt":["`); more; {
 		a.Doubt = append(a.Doubt, string(s.name()))
-		if more = s.has(`","`); !more {
+		more = s.has(`","`)
+		if !more {
 			s.skip(`"]`)
 		}
 	}

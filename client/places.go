@@ -67,7 +67,8 @@ func (s *Sender) divide(sub *submission, indexes []int32, liveFrom int64) (share
 	inOneBucket := len(indexes) == 0 || int(ends[buckets[0]]) == len(indexes)
 	total := int32(0)
 	for bucket, count := range ends {
-		if ends[bucket] = total; inOneBucket {
+		ends[bucket] = total
+		if inOneBucket {
 			ends[bucket] += count
 		}
 		total += count

@@ -291,7 +291,8 @@ func (s *Stream) readAcks() error {
 			}
 			rest, heard = rest[m.Size():], heard || !isPing
 		}
-		if in = append(in[:0], rest...); !heard && len(rest) == 0 {
+		in = append(in[:0], rest...)
+		if !heard && len(rest) == 0 {
 			continue
 		}
 		s.mu.Lock()
@@ -316,7 +317,8 @@ func (s *Stream) expectAck() {
 		return
 	}
 	var deadline time.Time
-	if s.expectedSince = (time.Time{}); len(s.pending) > s.pings {
+	s.expectedSince = (time.Time{})
+	if len(s.pending) > s.pings {
 		s.expectedSince = time.Now()
 		deadline = s.expectedSince.Add(max(s.silence, s.longestGap*6/5))
 	}
@@ -354,7 +356,8 @@ func (s *Stream) settle(m batch.Message, buffer []ReadingStatus) (_ []ReadingSta
 	}
 	s.mu.Lock()
 	delete(s.pending, m.Number)
-	if s.readings -= p.size + 1; p.isPing {
+	s.readings -= p.size + 1
+	if p.isPing {
 		s.pings--
 	}
 	s.mu.Unlock()

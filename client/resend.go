@@ -97,7 +97,8 @@ func (a *attempt) isSurelyEarly(i int32) bool {
 
 // start sends an attempt, or has it wait.
 func (r *route) start(now time.Time, a *attempt) {
-	if a.attempts++; !r.trySend(now, a) {
+	a.attempts++
+	if !r.trySend(now, a) {
 		r.waiting = append(r.waiting, a)
 		r.setTimer()
 	}
@@ -217,12 +218,14 @@ func (r *route) write(now time.Time, a *attempt, link *stationLink) bool {
 	if a.tries > 0 || a.hedged {
 		r.resent += uint64(len(batch))
 	}
-	if a.copies++; a.copies == 1 {
+	a.copies++
+	if a.copies == 1 {
 		a.unacked = append(a.unacked, a)
 	}
 	link.window.used += old
 	link.unacked[a] = true
-	if uplink.sent = sent; old > 0 {
+	uplink.sent = sent
+	if old > 0 {
 		r.pingIfDue(link)
 	}
 	return true
@@ -315,7 +318,8 @@ func (r *route) hedge(silent *stationLink) {
 	}
 	other := r.pick(now, silent)
 	hedging := other != nil && other != silent && readings > 0 && now.After(silent.busyUntil) && r.afford(now, readings, readings <= smallHedge)
-	if silent.silences++; hedging || silent.silences >= mostSilences {
+	silent.silences++
+	if hedging || silent.silences >= mostSilences {
 		silent.avoidUntil = now.Add(avoidSpan)
 	}
 	if hedging {
@@ -362,7 +366,8 @@ func (b *retryBudget) fade(now time.Time) {
 
 func (b *retryBudget) earn(now time.Time, readings int, refund bool) {
 	b.fade(now)
-	if b.readings += retryRatio * float64(readings); refund {
+	b.readings += retryRatio * float64(readings)
+	if refund {
 		b.readings += float64(readings)
 	}
 }

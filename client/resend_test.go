@@ -88,7 +88,8 @@ func TestEveryShardHasAStandInOutsideItsDistrict(t *testing.T) {
 	}
 	s := idleRoute()
 	s.setStations([]string{c.Stations[0].URL})
-	if s.fatal = net.ErrClosed; s.SetCity(c) != nil || len(s.byWriter) != len(c.Stations) {
+	s.fatal = net.ErrClosed
+	if s.SetCity(c) != nil || len(s.byWriter) != len(c.Stations) {
 		t.Fatalf("there are %d routes", len(s.byWriter))
 	}
 	for first, r := range s.byWriter {

@@ -36,7 +36,8 @@ func (r *route) setStations(urls []string) {
 			r.links = append(r.links, &stationLink{url: url, unacked: map[*attempt]bool{}, window: backlogWindow{size: smallestWindow}})
 		}
 	}
-	if r.scout.untried = nil; slices.Contains(old, r.scout.link) {
+	r.scout.untried = nil
+	if slices.Contains(old, r.scout.link) {
 		r.scout.link = nil
 	}
 	for _, l := range old {

@@ -48,7 +48,8 @@ func (r *route) replaceScout(now time.Time) {
 		old.dismissed = true
 		r.hangUpIfDismissed(old)
 	}
-	if c.link.dismissed = false; !c.link.isConnected() {
+	c.link.dismissed = false
+	if !c.link.isConnected() {
 		r.dial(now, c.link)
 	}
 	c.link.avoidUntil = time.Time{}

@@ -197,7 +197,8 @@ func (s *Sender) liveFrom(now time.Time) int64 {
 
 // finish ends one of a submission's attempts, and settles it after the last.
 func (s *Sender) finish(sub *submission) {
-	if sub.attempts--; sub.attempts == 0 {
+	sub.attempts--
+	if sub.attempts == 0 {
 		s.settle(sub)
 	}
 }

@@ -61,7 +61,8 @@ func (*scriptedStation) LiveFrom(node.Now) int64                                
 func (s *scriptedStation) Schedule() schedule.Schedule { return s.times }
 
 func (s *scriptedStation) OfferWithProgress(_ node.Now, readings []client.Reading, _ func(int), settled func([]client.ReadingStatus)) {
-	if s.received += len(readings); s.status == nil {
+	s.received += len(readings)
+	if s.status == nil {
 		return
 	}
 	var statuses []client.ReadingStatus

@@ -63,7 +63,8 @@ func (r *route) pick(now time.Time, notAt *stationLink) *stationLink {
 	var working, avoided, last *stationLink
 	candidates, avoidedCount := 0, 0
 	for _, l := range r.links {
-		switch l.dismissed = false; {
+		l.dismissed = false
+		switch {
 		case !l.isConnected():
 			if r.dial(now, l); l.dialling && l.failure == nil && now.Sub(l.dialledAt) < dialPatience {
 				candidates++
@@ -122,7 +123,8 @@ func (r *route) dial(now time.Time, l *stationLink) {
 			r.learnGraces(stream.header)
 			l.uplink.roundTrip = min(stream.handshake, longestRoundTrip)
 		}
-		if r.cause = cmp.Or(err, r.cause); RefusesToken(err) {
+		r.cause = cmp.Or(err, r.cause)
+		if RefusesToken(err) {
 			r.cause = errors.New(err.Error()) // so that a caller does not take it for the whole cluster's word
 		}
 		switch {

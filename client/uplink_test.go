@@ -50,7 +50,8 @@ func TestABacklogGetsThroughAnUplinkThatCarriesNoFullBatchWithinTheTimeout(t *te
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
 	statuses, err := sender.Send(ctx, readingsAged(client.MaxBatch, time.Minute))
-	if statuses = slices.Compact(statuses); err != nil || !slices.Equal(statuses, []client.ReadingStatus{client.Saved}) {
+	statuses = slices.Compact(statuses)
+	if err != nil || !slices.Equal(statuses, []client.ReadingStatus{client.Saved}) {
 		t.Errorf("got %v, %v", statuses, err)
 	}
 }

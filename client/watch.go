@@ -228,7 +228,8 @@ func (s *Subscription) reconnect() error {
 			return io.EOF
 		}
 		// A gateway may not have heard of a new token.
-		if refusals++; StatusOf(err) != http.StatusUnauthorized {
+		refusals++
+		if StatusOf(err) != http.StatusUnauthorized {
 			refusals = 0
 		}
 		// The token's limit may be taken up by streams that have been left, of which the gateway has yet to learn.

@@ -177,7 +177,8 @@ func (c *alertAddCommand) setCondition(r *api.Rule) {
 		below, above, value = &r.BelowShareOfLimit, &r.AboveShareOfLimit, limit/100
 	}
 	r.ByTime = c.MeanByTime || c.isBelow() && c.Percentile == nil && !c.Mean && c.ShareOver == nil
-	if r.Mean = c.Mean || r.ByTime; r.Mean || c.ShareOver != nil {
+	r.Mean = c.Mean || r.ByTime
+	if r.Mean || c.ShareOver != nil {
 		r.Quantile = 0
 	}
 	if c.isBelow() {
@@ -265,7 +266,8 @@ func (c *alertListCommand) Run(ctx context.Context, apiClient *client.Client) er
 func (f unitFlag) alertTable(w *tabwriter.Writer, alerts ...api.Alert) {
 	fmt.Fprintln(w, "ID\tSTATE\tFIRES WHEN\tWEBHOOK")
 	for _, a := range alerts {
-		if a.State = stateInWords(a.State); a.Matches != nil {
+		a.State = stateInWords(a.State)
+		if a.Matches != nil {
 			a.State = describeMatches(a.Matches)
 		} else if a.SinceMS != 0 {
 			a.State += " since " + timeOfDay(a.SinceMS)
@@ -316,7 +318,8 @@ func (c *alertShowCommand) Run(ctx context.Context, apiClient *client.Client) er
 			fmt.Fprintln(w, "\nQUERY\tSTATE")
 		}
 		for _, q := range a.Queries {
-			if q.State = stateInWords(q.State); q.SinceMS != 0 {
+			q.State = stateInWords(q.State)
+			if q.SinceMS != 0 {
 				q.State += " since " + timeOfDay(q.SinceMS)
 			}
 			fmt.Fprintf(w, "%s\t%s\n", placeID(q.Query, q.Segment), q.State)

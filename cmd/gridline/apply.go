@@ -83,7 +83,8 @@ func (c *applyCommand) show(plan *backup.Plan) {
 	defer w.Flush()
 	counts := map[backup.Action]int{}
 	for _, s := range plan.Steps {
-		if counts[s.Action]++; counts[s.Action] <= stepsShown || c.DryRun {
+		counts[s.Action]++
+		if counts[s.Action] <= stepsShown || c.DryRun {
 			fmt.Fprintln(w, s)
 		} else if counts[s.Action] == stepsShown+1 {
 			fmt.Fprintf(w, "%-7s more, which --dry-run lists\n", s.Action)

@@ -53,7 +53,8 @@ func TestEveryChangeIsAuditedOnceThroughALeadersDeath(t *testing.T) {
 	var story, created []string
 	for e, err := range c.Gateways.Audit(ctx, client.AuditSearch{}) {
 		check(t, err)
-		if story = append(story, e.By+" "+e.Action); e.Number != int64(len(story)) {
+		story = append(story, e.By+" "+e.Action)
+		if e.Number != int64(len(story)) {
 			t.Errorf("entry %d is %+v", len(story), e)
 		} else if e.Action == "query.create" {
 			created = append(created, e.Subjects...)

@@ -69,7 +69,8 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	written := 0
 	shownAt := time.Now()
 	stopped := c.each(ctx, file.LastEndMS, func(answers []api.Answer) error {
-		if written += len(answers); time.Since(shownAt) > 10*time.Second {
+		written += len(answers)
+		if time.Since(shownAt) > 10*time.Second {
 			shownAt = time.Now()
 			fmt.Fprintf(os.Stderr, "%d answers so far, up to %s. Ctrl-C finishes the file.\n", written, timeOfDay(answers[len(answers)-1].EndMS))
 		}

@@ -69,7 +69,8 @@ func (s *streamFlags) followed(ctx context.Context) (createdMS map[string]int64,
 	labelled := all
 	if s.Selector != "" {
 		list, err := apiClient.FindQueries(ctx, client.Search{Selector: string(s.Selector)})
-		if labelled = list.Queries; err != nil {
+		labelled = list.Queries
+		if err != nil {
 			return nil, err
 		}
 	}

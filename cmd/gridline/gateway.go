@@ -76,10 +76,12 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	process.PreferHugePages(server.Memory)
 	server.Control.SetCredentials(p.CoordinatorCredentials())
 	server.Mount(p.Mux)
-	if c.Page.Demo = c.DemoControls != ""; c.Page.Demo {
+	c.Page.Demo = c.DemoControls != ""
+	if c.Page.Demo {
 		p.Mux.Handle(demo.Path, access.Administer, demo.Relay(c.DemoControls))
 	}
-	if c.Page.SignIn = provider != nil; c.Page.SignIn {
+	c.Page.SignIn = provider != nil
+	if c.Page.SignIn {
 		if p.Mux.Keyring().Disabled() {
 			return errors.New("--sign-in: this cluster is open to all, so signing in would mean nothing; start its nodes with --root-token-file")
 		}

@@ -176,7 +176,8 @@ func TestCoordinatorsWithTwoBadDisksStopWithAnAlarmWhileAnswersGoOn(t *testing.T
 			killEach(tc, coordinatorNames...)
 			var putBack []func()
 			for i, name := range coordinatorNames {
-				if putBack = append(putBack, copyFolder(t, tc, name)); i > 0 && emptied {
+				putBack = append(putBack, copyFolder(t, tc, name))
+				if i > 0 && emptied {
 					tc.EmptyFolder(name)
 				} else if i > 0 {
 					spoil[i-1]()

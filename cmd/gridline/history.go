@@ -77,7 +77,8 @@ func (f *binFlags) eachStep(ctx context.Context, c *client.Client, queries []api
 		return err
 	}
 	whole, err := f.request(from, to, int64(city.HistoryBinS))
-	if whole.Generation = f.Generation; err != nil {
+	whole.Generation = f.Generation
+	if err != nil {
 		return err
 	}
 	parts, err := f.divide(whole, queries, city.HistoryBinS)
@@ -98,7 +99,8 @@ func (f *binFlags) eachStep(ctx context.Context, c *client.Client, queries []api
 			go reply()
 		}
 		answers, err := replies[0]()
-		if replies = slices.Delete(replies, 0, 1); err != nil {
+		replies = slices.Delete(replies, 0, 1)
+		if err != nil {
 			return err
 		}
 		take(part, answers)

@@ -154,7 +154,8 @@ func TestStepsOfADayRunFromMidnightToMidnightWhenTheClocksChange(t *testing.T) {
 				if start, end := part.period.Span(i); int64(start) != midnight.Unix() || int64(end) != midnight.AddDate(0, 0, 1).Unix() || part.before+i != steps {
 					t.Errorf("step %d of %s is from %d to %d", part.before+i, week, start, end)
 				}
-				if midnight, steps = midnight.AddDate(0, 0, 1), steps+1; part.period.Selects(i) {
+				midnight, steps = midnight.AddDate(0, 0, 1), steps+1
+				if part.period.Selects(i) {
 					selected++
 				}
 			}

@@ -190,7 +190,8 @@ func (c *calendar) compare(before, after *step) (rows []comparison) {
 		return []comparison{row}
 	}
 	ofPeriods := change.OfPeriods(c.side(&before.Answer, row.Step), c.side(&after.Answer, row.Step), before.IsMixed() || after.IsMixed())
-	if row.Verdict = ofPeriods; before.ReadingsStand() || after.ReadingsStand() {
+	row.Verdict = ofPeriods
+	if before.ReadingsStand() || after.ReadingsStand() {
 		return []comparison{row}
 	}
 	for i, was := range before.Values[:min(len(before.Values), len(after.Values))] {

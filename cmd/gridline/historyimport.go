@@ -71,7 +71,8 @@ func (c *historyImportCommand) Run(ctx context.Context, apiClient *client.Client
 		return err
 	}
 	im.ThinTo = c.Thin
-	if im.Zone, im.Additional, im.TrustSpeeds = zone, c.Add, c.TrustSpeeds; c.Covers != nil {
+	im.Zone, im.Additional, im.TrustSpeeds = zone, c.Add, c.TrustSpeeds
+	if c.Covers != nil {
 		im.Cover(c.Covers.From.In(zone), c.Covers.To.In(zone))
 	}
 	bar := newProgressBar("Reading")

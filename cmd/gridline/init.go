@@ -76,7 +76,8 @@ func (c *initCommand) Run(ctx context.Context) error {
 	}
 	for _, s := range roads.Features {
 		km := streets.Line(s.Geometry.Coordinates).Length() / 1000
-		if told.RoadKM += km; s.Properties.LimitMPS > 0 {
+		told.RoadKM += km
+		if s.Properties.LimitMPS > 0 {
 			told.PostedKM += km
 		}
 	}

@@ -147,7 +147,8 @@ func (c *kafkaCommand) report(r kafka.Report, to *kafka.Stations) error {
 func (f *brokerFlags) options() (options []kgo.Opt, err error) {
 	security := new(tls.Config)
 	if len(f.CA) > 0 {
-		if security.RootCAs = x509.NewCertPool(); !security.RootCAs.AppendCertsFromPEM(f.CA) {
+		security.RootCAs = x509.NewCertPool()
+		if !security.RootCAs.AppendCertsFromPEM(f.CA) {
 			return nil, errors.New("--kafka-ca: there is no certificate in PEM form")
 		}
 	}

@@ -19,7 +19,8 @@ type selector string
 
 // UnmarshalText refuses an empty selector, which a script's unset variable would turn into every query.
 func (s *selector) UnmarshalText(text []byte) error {
-	if *s = selector(text); *s == "" {
+	*s = selector(text)
+	if *s == "" {
 		return errors.New("it is empty")
 	}
 	_, err := labels.ParseSelector(string(text))

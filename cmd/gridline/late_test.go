@@ -133,7 +133,8 @@ func (g *lateTest) awaitCount(want uint64) {
 	defer func() { g.t.Logf("of %d readings, the last question was %s with %d", want, last.Status, last.Count) }()
 	g.Await("every reading is counted", func() bool {
 		time.Sleep(time.Second)
-		if last, _ = g.Gateways.Ask(g.t.Context(), api.Question{Area: g.wholeCity(), Quantiles: []float64{0.5}, WindowS: 600}); last.Count > want {
+		last, _ = g.Gateways.Ask(g.t.Context(), api.Question{Area: g.wholeCity(), Quantiles: []float64{0.5}, WindowS: 600})
+		if last.Count > want {
 			g.t.Error("too many readings are counted")
 		}
 		return last.Count == want

@@ -78,7 +78,8 @@ func TestTheFiguresAreLiveAgainWhenAFingerLeavesTheChart(t *testing.T) {
 			check(t, json.Unmarshal([]byte(v.run(`(document.getElementById("chart").scrollIntoView({block: "center"}),
 				((box) => JSON.stringify({x: box.right - 0.05 * box.width, y: box.y + 20}))(document.querySelector("#chart .u-over").getBoundingClientRect()))`)), &at))
 			touch(input.DispatchTouchEventTypeTouchStart, &at)
-			if at.Y += swipe; swipe > 0 {
+			at.Y += swipe
+			if swipe > 0 {
 				touch(input.DispatchTouchEventTypeTouchMove, &at)
 			}
 			defer touch(input.DispatchTouchEventTypeTouchEnd)
@@ -252,7 +253,8 @@ func TestAStandstillIsTheWorstJamAndAMixedRoadGetsNoVerdict(t *testing.T) {
 		for at := day.Add(-7 * oneDay); known && at.Before(day.Add(oneDay)); at = at.Add(5 * time.Minute) {
 			bin := api.ImportedBin{StartMS: at.UnixMilli(), SpeedsCMPS: []uint16{1000}, Counts: []uint32{5}}
 			if !at.Before(day) {
-				if bin.SpeedsCMPS[0] = uint16(now[1]); now[0] > 0 && now[1] > 0 {
+				bin.SpeedsCMPS[0] = uint16(now[1])
+				if now[0] > 0 && now[1] > 0 {
 					bin.SpeedsCMPS, bin.Counts = []uint16{0, uint16(now[1])}, []uint32{now[0], 5}
 				} else {
 					bin.Counts[0] += now[0]

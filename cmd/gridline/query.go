@@ -381,7 +381,8 @@ func (c *queryRemoveCommand) Run(ctx context.Context, apiClient *client.Client) 
 		if err != nil || list.Total == 0 {
 			return cmp.Or(err, errors.New("no query matches"))
 		}
-		if queries = list.Queries; list.Stale {
+		queries = list.Queries
+		if list.Stale {
 			return errors.New("no coordinator leads, so the queries' labels may be out of date: try again")
 		}
 		for _, q := range queries {

@@ -68,7 +68,8 @@ func summarise(w io.Writer, s *api.Status) {
 			if view.Role(n.Role) != role {
 				continue
 			}
-			if all++; n.Alive {
+			all++
+			if n.Alive {
 				up++
 			}
 			if problem := problemOf(n); problem != "" && len(notes) < listed {

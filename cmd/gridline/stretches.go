@@ -121,7 +121,8 @@ func (f *stretchFlags) register(ctx context.Context, apiClient *client.Client, t
 		}
 	}
 	err = calls.Wait()
-	if told.Registered += int(registered.Load()); err != nil {
+	told.Registered += int(registered.Load())
+	if err != nil {
 		return fmt.Errorf("after %d queries: %w", told.Registered, err)
 	}
 	if told.Registered+told.Existing == 0 && told.Outside > 0 {

@@ -79,7 +79,8 @@ func (t *table) setCell(name columnName, kind columnKind, value int64) {
 		at = t.columns[t.last].next
 	}
 	if at >= len(t.columns) || t.columns[at].name != name {
-		if at = slices.IndexFunc(t.columns, func(c column) bool { return c.name == name }); at < 0 {
+		at = slices.IndexFunc(t.columns, func(c column) bool { return c.name == name })
+		if at < 0 {
 			at, t.columns = len(t.columns), append(t.columns, column{name: name, kind: kind})
 			t.order = slices.Insert(t.order, slices.Index(t.order, t.last)+1, at)
 		}
@@ -187,7 +188,8 @@ func appendThousandths(b []byte, n int64) []byte {
 	if n < 0 {
 		b, n = append(b, '-'), -n
 	}
-	if b, n = strconv.AppendInt(b, n/1000, 10), n%1000; n > 0 {
+	b, n = strconv.AppendInt(b, n/1000, 10), n%1000
+	if n > 0 {
 		b = append(b, '.')
 	}
 	for ; n > 0; n = n % 100 * 10 {
@@ -247,7 +249,8 @@ func (t *table) writeParquet(out io.Writer) error {
 			}
 			rows[at] = append(rows[at], value.Level(0, level, i))
 		}
-		if done++; at == rowsAtOnce-1 || done == t.rows {
+		done++
+		if at == rowsAtOnce-1 || done == t.rows {
 			_, err = w.WriteRows(rows[:at+1])
 		}
 		return err

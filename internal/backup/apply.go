@@ -147,7 +147,8 @@ func (a *applier) takeBatch(ctx context.Context, steps []Step) error {
 				again = append(again, s)
 			}
 		}
-		if steps = again; len(steps) == 0 {
+		steps = again
+		if len(steps) == 0 {
 			return nil
 		} else if !load.SleepUntil(ctx, time.Now().Add(pause)) {
 			return ctx.Err()

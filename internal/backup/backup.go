@@ -150,7 +150,8 @@ func (b *Backup) setAside(path string) (aside string, _ error) {
 		Cluster string    `json:"cluster"`
 		Taken   time.Time `json:"taken"`
 	}
-	if _ = json.Unmarshal(text, &old); err != nil || old.Cluster == "" || old.Cluster == b.Cluster {
+	_ = json.Unmarshal(text, &old)
+	if err != nil || old.Cluster == "" || old.Cluster == b.Cluster {
 		return "", err
 	}
 	extension := filepath.Ext(path)

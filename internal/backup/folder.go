@@ -105,7 +105,8 @@ func (f *Folder) findIdle() {
 		selector, _ := labels.ParseSavedSelector(r.Selector) // a bad one is refused either way
 		for q, set := range sets {
 			if selector.Matches(set) {
-				if f.idle[id] = !httpapi.Answers(q, r); !f.idle[id] {
+				f.idle[id] = !httpapi.Answers(q, r)
+				if !f.idle[id] {
 					break
 				}
 			}

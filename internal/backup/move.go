@@ -67,7 +67,8 @@ func (a *applier) moveTogether(ctx context.Context, queries []Step, moves map[st
 	var moved, narrowing []Step
 	for _, s := range slices.DeleteFunc(queries, a.taken) {
 		moved = append(moved, slices.DeleteFunc(slices.Clone(moves[s.ID]), func(rule Step) bool { return !a.taken(rule) })...)
-		if s.Action = Change; widener.taken(s) {
+		s.Action = Change
+		if widener.taken(s) {
 			narrowing = append(narrowing, s)
 		}
 	}

@@ -140,16 +140,19 @@ func (p *Plan) allowFor(place api.City) {
 		case old.MinCount == max(q.MinCount, place.ArchiveMinCount):
 			q.MinCount = minCountOf(old, *q)
 		case old.AskedMinCount != nil && *old.AskedMinCount == q.MinCount:
-			if q.MinCount = minCountOf(old, *q); q.MinCount > max(*old.AskedMinCount, place.ArchiveMinCount) {
+			q.MinCount = minCountOf(old, *q)
+			if q.MinCount > max(*old.AskedMinCount, place.ArchiveMinCount) {
 				raised++
 			}
 		case old.MayBeFloor && q.MinCount < old.MinCount:
-			if q.MinCount = minCountOf(old, *q); q.MinCount == old.MinCount {
+			q.MinCount = minCountOf(old, *q)
+			if q.MinCount == old.MinCount {
 				unsure++
 			}
 		}
 		if q.BackfillFromMS != 0 && place.ArchiveDays == 0 && (old == nil || !changeable(&old.Query, q)) {
-			if q.BackfillFromMS = 0; old != nil && old.BackfillFromMS != 0 {
+			q.BackfillFromMS = 0
+			if old != nil && old.BackfillFromMS != 0 {
 				p.wanted.note(queryKind, id, errors.New("backfill_from_ms: this cluster keeps no archive, so its history cannot be made again"))
 			}
 			unfilled++
@@ -189,7 +192,8 @@ func (p *Plan) quoteSelectors() {
 // minCountOf returns the old query's min_count, unless the query is replaced for another reason.
 func minCountOf(old *api.Registered, q api.Query) uint64 {
 	asked := q.MinCount
-	if q.MinCount = old.MinCount; changeable(&old.Query, &q) {
+	q.MinCount = old.MinCount
+	if changeable(&old.Query, &q) {
 		return old.MinCount
 	}
 	return asked

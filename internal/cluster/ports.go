@@ -44,7 +44,8 @@ func newPorts(part bool, ephemeral portRange) *ports {
 			rest = append(rest, port)
 		}
 	}
-	if p.candidates = preferred; !part {
+	p.candidates = preferred
+	if !part {
 		p.candidates = append(rotated(preferred), rotated(rest)...)
 	}
 	return p

@@ -37,7 +37,8 @@ func (c *Cluster) await(ctx context.Context, nodes []Node, tolerant bool) error 
 	lastArrival, lastReport := time.Now(), time.Now()
 	for {
 		pending = slices.DeleteFunc(pending, func(n Node) bool {
-			if reasons[n.Name] = c.health(ctx, n); reasons[n.Name] != nil {
+			reasons[n.Name] = c.health(ctx, n)
+			if reasons[n.Name] != nil {
 				return false
 			}
 			served[n.Role] = true

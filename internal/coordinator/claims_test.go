@@ -59,7 +59,8 @@ func TestAStationIsNotBelievedAboutOtherRolesOrOthersLogs(t *testing.T) {
 		}
 	})
 	q := testQuery("q")
-	if q.Kept = 1000; w.put(q)[0].Failure != nil {
+	q.Kept = 1000
+	if w.put(q)[0].Failure != nil {
 		t.Error("a query is refused")
 	}
 }

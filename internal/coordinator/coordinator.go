@@ -158,7 +158,8 @@ func (c *Coordinator) Handle(request *control.Request, reply func(*control.Reply
 		reply(nil)
 		return
 	}
-	if c.leader.strays.called = true; c.leader.alarm.raised() {
+	c.leader.strays.called = true
+	if c.leader.alarm.raised() {
 		reply(nil)
 		return
 	}

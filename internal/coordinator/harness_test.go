@@ -74,7 +74,8 @@ func newSimCluster(t testing.TB, stations int) *simCluster {
 	w.handOvers = handOvers{}
 	w.Tap = func(_, to string, m wire.Message) {
 		if b, ok := m.(*wire.ViewUpdate); ok && b.Update != nil {
-			if w.hosts[to].updates++; b.Update.Since == 0 {
+			w.hosts[to].updates++
+			if b.Update.Since == 0 {
 				w.hosts[to].snapshots++
 			}
 		}
@@ -314,7 +315,8 @@ func (*role) Lost(node.Now, string)                  {}
 func (*role) Advance(node.Now) time.Duration         { return time.Hour }
 
 func (r *role) ApplyView(_ node.Now, v *view.View, u *view.Update) {
-	if r.seen = v; r.simCluster.onView != nil {
+	r.seen = v
+	if r.simCluster.onView != nil {
 		r.simCluster.onView(r, v, u)
 	}
 	for id, g := range u.Groups.Put {
@@ -347,7 +349,8 @@ func (r *role) FillHeartbeat(_ node.Now, heartbeat *wire.Heartbeat) {
 			if r.stuck || r.simCluster.Elapsed()-since < catchUpTime {
 				p.Backfilling = 1
 			}
-			if p.Cramped = r.cramped; r.waitsForOthers {
+			p.Cramped = r.cramped
+			if r.waitsForOthers {
 				p.Backfilling, p.ForOthers = p.Backfilling+1, 1
 			}
 			heartbeat.Merger.Layouts = append(heartbeat.Merger.Layouts, p)

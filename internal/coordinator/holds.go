@@ -138,7 +138,8 @@ func moveLead(v *view.View, lead *view.Lead, all, to reading.Second, reports []w
 		}
 	}
 	slices.Sort(groups)
-	if groups = slices.Compact(groups); len(groups) > mostGroupsBehind {
+	groups = slices.Compact(groups)
+	if len(groups) > mostGroupsBehind {
 		return false
 	}
 	moved := view.Lead{Before: to}

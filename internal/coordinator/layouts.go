@@ -128,7 +128,8 @@ func (lm *layoutManager) anyCramped(now node.Now, id int64) bool {
 	return slices.ContainsFunc(lm.View.Layouts[id].Territories, func(t view.Territory) (cramped bool) {
 		for _, name := range t.Mergers {
 			if m := lm.Registry.ByName[name]; m != nil && m.Alive(now) {
-				if cramped = lm.cramped[name]; !cramped {
+				cramped = lm.cramped[name]
+				if !cramped {
 					break
 				}
 			}

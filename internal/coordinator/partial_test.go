@@ -145,7 +145,8 @@ func TestAPlanReachesTheGroupsThatItConcernsAtOnceAndFewOthers(t *testing.T) {
 	for _, s := range w.city.Stations {
 		seen := w.hosts[s.ID.Name()].role.seen
 		concerned := slices.Contains(slices.Concat(w.view().Groups[5].Members, w.view().Groups[60].Members), s.ID)
-		if knowing += len(seen.Plan); concerned && len(seen.Plan) == 0 || len(seen.Groups) > 30 {
+		knowing += len(seen.Plan)
+		if concerned && len(seen.Plan) == 0 || len(seen.Groups) > 30 {
 			t.Errorf("%s has %d plans and %d groups", s.ID.Name(), len(seen.Plan), len(seen.Groups))
 		}
 	}

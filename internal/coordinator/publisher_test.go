@@ -43,7 +43,8 @@ func (w *simCluster) expectViewsInSync() {
 			w.Fatalf("%s has no view", h.Name)
 		}
 		want.LastKey = got.LastKey
-		if want.City, want.Revision = got.City, got.Revision; !reflect.DeepEqual(&want, got) {
+		want.City, want.Revision = got.City, got.Revision
+		if !reflect.DeepEqual(&want, got) {
 			w.Fatalf("%s has\n%.1000s\nand not\n%.1000s", h.Name, fmt.Sprint(*got), fmt.Sprint(want))
 		}
 	}

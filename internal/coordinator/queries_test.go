@@ -27,7 +27,8 @@ func TestPuttingAQueryAgainIsHarmlessUnderAnyLeader(t *testing.T) {
 	other := testQuery("a")
 	other.Request = []byte("another body")
 	puts := w.put(testQuery("a"), other, testQuery("b"), testQuery("b"))
-	if first.IsNew = false; puts[0] != first {
+	first.IsNew = false
+	if puts[0] != first {
 		t.Errorf("first %+v, then %+v", first, puts[0])
 	}
 	if !errors.Is(puts[1].Failure, control.ErrConflict) {

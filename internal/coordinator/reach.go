@@ -42,7 +42,8 @@ type backoff struct {
 }
 
 func (b *backoff) pass(d time.Duration) (due bool) {
-	if b.led += d; b.led < minUnreached<<b.handOvers {
+	b.led += d
+	if b.led < minUnreached<<b.handOvers {
 		return false
 	}
 	b.led, b.handOvers = 0, min(b.handOvers+1, maxDoublings)
@@ -74,7 +75,8 @@ func (r *reach) passCut(d time.Duration, cutOff bool) bool {
 		return r.cut.pass(d)
 	}
 	r.cut.led = 0
-	if r.whole += d; r.whole >= mendedAfter {
+	r.whole += d
+	if r.whole >= mendedAfter {
 		r.cut = backoff{}
 	}
 	return false

@@ -63,7 +63,8 @@ func TestALeaderThatIsElectedAgainGoesOnWithItsHandOver(t *testing.T) {
 	}
 	got := []int{term(7), term(60), term(60)}
 	r.anotherLeads()
-	if got = append(got, term(60)); !slices.Equal(got, []int{0, 5, 2, 20}) {
+	got = append(got, term(60))
+	if !slices.Equal(got, []int{0, 5, 2, 20}) {
 		t.Errorf("it tries after %v s", got)
 	}
 }
@@ -75,7 +76,8 @@ func (w *simCluster) longestCutOff(eachSecond func()) (longest int) {
 		eachSecond()
 		w.Run(time.Second)
 		w.leader.Do(func(now node.Now) {
-			if inARow++; !w.leader.coordinator.CutOff(now) {
+			inARow++
+			if !w.leader.coordinator.CutOff(now) {
 				inARow = 0
 			}
 		})

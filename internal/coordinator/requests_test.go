@@ -114,7 +114,8 @@ func TestALateRequestLeavesAloneWhatWasMadeSince(t *testing.T) {
 		late["the removal of "+key] = control.Request{WriteRecord: &control.RecordWrite{Key: key, Swap: true, Old: []byte("{}")}}
 	}
 	for name, r := range late {
-		if r.Origin = before; !w.expect(nil, r).Stale {
+		r.Origin = before
+		if !w.expect(nil, r).Stale {
 			t.Errorf("%s took effect", name)
 		}
 	}
@@ -160,7 +161,8 @@ func TestTheLeaderRecordsEachQueryThatLeavesAStream(t *testing.T) {
 	put := func(request string, changes bool) {
 		r := control.Request{PutQueries: testQueries("q", 1)}
 		q, old := &r.PutQueries[0], w.queries()["q0"]
-		if q.Request = []byte(request); changes {
+		q.Request = []byte(request)
+		if changes {
 			q.Changed = &view.Change{Replaces: old.Key}
 		} else if old != nil {
 			r.Ends = map[string]uint64{"q0": old.Key}

@@ -178,7 +178,8 @@ func (w *largeCity) peek(n *lightNode, m wire.Message) {
 		m, _ = wire.Decode(encoded)
 	}
 	if u, ok := m.(*wire.ViewUpdate); ok {
-		if n.hasCity = n.hasCity || u.CityFrom != nil || u.Cluster != nil; u.Piece != nil {
+		n.hasCity = n.hasCity || u.CityFrom != nil || u.Cluster != nil
+		if u.Piece != nil {
 			n.staged = u.Piece.QueryTransfer
 		}
 	}
@@ -288,7 +289,8 @@ func (w *largeCity) heartbeat(n *lightNode) *wire.Heartbeat {
 		for _, id := range n.groups {
 			h.Epochs.Reports = append(h.Epochs.Reports, evidenceOnDisk(n.Node, v.Groups[id])...)
 			g := wire.GroupLoad{Group: id, Voting: true, Sealed: reading.SecondOf(h.Clock) - 1}
-			if g.Leading = id == n.Station; g.Leading {
+			g.Leading = id == n.Station
+			if g.Leading {
 				g.Members = v.Groups[id].Members
 				g.Readings = n.rate
 				for _, cell := range n.cells {

@@ -89,7 +89,8 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 	if m.Role == view.Station {
 		s.Repair = l.epochs.DescribeStation(now, m)
 	} else if !s.Alive && now.Mono-m.LastSeen > limits.NodeTimeout {
-		if s.Repair = whileDown[m.Role]; m.Role == view.Merger && !l.hasLivePartner(now, m) {
+		s.Repair = whileDown[m.Role]
+		if m.Role == view.Merger && !l.hasLivePartner(now, m) {
 			s.Repair = "It is down, and no other merger of its pair is up. No speeds are worked out for any area that they had, until one is back or their work has gone to others."
 		} else if m.Role == view.Coordinator {
 			s.Repair = l.config.describeSilentCoordinator(m.Name)
@@ -102,7 +103,8 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 		return s
 	}
 	s.SkewMS, s.InTouch, s.InTouchMS = l.clock.Skew(m.ClockOffset+m.Leap), m.InTouch, m.InTouchMS
-	if s.History = m.History; m.Role == view.Coordinator {
+	s.History = m.History
+	if m.Role == view.Coordinator {
 		s.History = l.archiveDifference(now, m)
 	}
 	if r := m.Load; r != nil {

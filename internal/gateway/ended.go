@@ -91,7 +91,8 @@ func (s *Subscriber) forgottenEnding(r *windowRing, read Position) *windowRing {
 	}
 	last := earlier[len(earlier)-1] // Any of them may have matched.
 	was := r.as(&last)
-	if was.Changed = nil; len(earlier) > 1 {
+	was.Changed = nil
+	if len(earlier) > 1 {
 		was.Changed = &view.Change{FirstKey: r.FirstKey(), FirstCreated: r.FirstCreated(), Earlier: earlier[:len(earlier)-1]}
 	}
 	return was.remains(ending{last.Until, Relabelled})
@@ -135,7 +136,8 @@ func (c *cursor) readLastGap(e *Event) {
 	r := c.ring
 	*e = Event{Query: &r.Query, Gap: r.ending.reason, GapFrom: c.next}
 	c.next = r.after(c.lastGapUntil())
-	if e.Answer.End = c.next - r.step(); e.Gap == Relabelled {
+	e.Answer.End = c.next - r.step()
+	if e.Gap == Relabelled {
 		c.subscriber.noteLeft(r.ID, e.Position())
 	}
 }

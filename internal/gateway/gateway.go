@@ -195,7 +195,8 @@ func (g *Gateway) Advance(now node.Now) time.Duration {
 		return g.nextTick - now.Mono
 	}
 	g.detectPause(now)
-	if g.lastTick = now.Mono; g.view != nil && now.Mono >= g.pause.readUntil {
+	g.lastTick = now.Mono
+	if g.view != nil && now.Mono >= g.pause.readUntil {
 		g.pause.revision = g.view.Revision
 	}
 	g.nextTick = now.Mono + tick

@@ -212,7 +212,8 @@ func drain(s *Subscriber) (all []Event) {
 	for {
 		events := make([]Event, 7)
 		n := s.Read(events)
-		if all = append(all, events[:n]...); n < len(events) {
+		all = append(all, events[:n]...)
+		if n < len(events) {
 			return all
 		}
 	}

@@ -25,7 +25,8 @@ func (x keyIndex) set(key uint64, r *windowRing) {
 		block = new(keyBlock)
 		x[key/keysPerBlock] = block
 	}
-	if block[key%keysPerBlock] = r; *block == (keyBlock{}) {
+	block[key%keysPerBlock] = r
+	if *block == (keyBlock{}) {
 		delete(x, key/keysPerBlock)
 	}
 }

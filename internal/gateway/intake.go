@@ -84,7 +84,8 @@ func (g *Gateway) findRings(chunk []incoming) []incoming {
 		prefetch.Line(chunk[i].place)
 	}
 	for i := range chunk {
-		if chunk[i].ring = *chunk[i].place; chunk[i].ring != nil {
+		chunk[i].ring = *chunk[i].place
+		if chunk[i].ring != nil {
 			prefetch.Line(&chunk[i].ring.lastComplete)
 		}
 	}

@@ -9,7 +9,8 @@ func (g *Gateway) ReadLatestOf(queries []*Query, keys []uint64, events []Event) 
 	for first := 0; first < len(queries); first += len(rings) {
 		some := rings[:min(len(rings), len(queries)-first)]
 		for i := range some {
-			if some[i] = *g.byKey.place(keys[first+i]); some[i] == nil {
+			some[i] = *g.byKey.place(keys[first+i])
+			if some[i] == nil {
 				some[i] = g.byID[queries[first+i].ID] // it has been changed or deleted
 			}
 			if some[i] != nil {

@@ -32,7 +32,8 @@ type reach struct {
 
 func (m *masks) apply(groups map[city.StationID]view.Group) {
 	for id, g := range groups {
-		if m.reaches = nil; g.Masks.Changes > m.byGroup[id].Changes {
+		m.reaches = nil
+		if g.Masks.Changes > m.byGroup[id].Changes {
 			if m.byGroup == nil {
 				m.byGroup = map[city.StationID]view.Masks{}
 			}

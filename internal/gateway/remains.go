@@ -38,7 +38,8 @@ type endedQueries struct {
 func (e *endedQueries) apply(records *view.Changes[string, []byte]) (added []*windowRing) {
 	for _, key := range records.Drop {
 		for _, r := range e.byRecord[key] {
-			if e.byID[r.ID] = slices.DeleteFunc(e.byID[r.ID], func(other *windowRing) bool { return other == r }); len(e.byID[r.ID]) == 0 {
+			e.byID[r.ID] = slices.DeleteFunc(e.byID[r.ID], func(other *windowRing) bool { return other == r })
+			if len(e.byID[r.ID]) == 0 {
 				delete(e.byID, r.ID)
 			}
 		}

@@ -250,7 +250,8 @@ func (r *windowRing) holdSkipped(now node.Now, from mergerID, a *answer.Answer, 
 		w.putSkipped(a.Shortage)
 	case held:
 		w.confirm(from)
-		if closed = pair && w.confirmed() && w.outcome() != incomplete; closed {
+		closed = pair && w.confirmed() && w.outcome() != incomplete
+		if closed {
 			r.close(a.End, w.outcome())
 		}
 	}
@@ -261,7 +262,8 @@ func (r *windowRing) holdSkipped(now node.Now, from mergerID, a *answer.Answer, 
 func (r *windowRing) listOf(a *answer.Answer) int {
 	i := slices.IndexFunc(r.lists, func(l missingList) bool { return slices.Equal(l.stations, a.Missing) })
 	if i < 0 {
-		if i = slices.IndexFunc(r.lists, func(l missingList) bool { return l.lastUse < r.oldest }); i < 0 {
+		i = slices.IndexFunc(r.lists, func(l missingList) bool { return l.lastUse < r.oldest })
+		if i < 0 {
 			i = len(r.lists)
 			r.lists = append(r.lists, missingList{})
 		}

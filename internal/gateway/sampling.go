@@ -20,7 +20,8 @@ func intervalOf(low, high reading.Speed) api.Interval { return api.Interval{low.
 func (e *Event) describeSampling(to *api.Answer, room *api.Sampling) {
 	a := &e.Answer
 	s, hasIntervals := e.sampling()
-	if to.Vehicles = s.Vehicles; !hasIntervals {
+	to.Vehicles = s.Vehicles
+	if !hasIntervals {
 		return
 	}
 	*room = api.Sampling{MeanMPS: intervalOf(s.OfMean(a.Mean)), ValuesMPS: room.ValuesMPS[:0], Above: room.Above[:0]}

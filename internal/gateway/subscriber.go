@@ -154,7 +154,8 @@ func (g *Gateway) Subscribe(now node.Now, sub Subscription) (*Subscriber, error)
 		}
 		s.attach(r, next, earlier)
 	}
-	if s.origin = sub.Offset.origin(); sub.Live {
+	s.origin = sub.Offset.origin()
+	if sub.Live {
 		s.origin = s.position(now)
 	}
 	return s, nil
@@ -260,7 +261,8 @@ func (s *Subscriber) HoldsBack() bool {
 func (s *Subscriber) Confirm() {
 	s.sub.Ahead = false
 	for _, c := range s.cursors {
-		if c.held = c.held && c.ring.deleted; c.wake() {
+		c.held = c.held && c.ring.deleted
+		if c.wake() {
 			s.queue(c)
 		}
 	}
@@ -279,7 +281,8 @@ func (s *Subscriber) detach(c *cursor) {
 func (c *cursor) joinRing(r *windowRing) {
 	before := r.unreadBytes()
 	c.ring, c.inRing = r, int32(len(r.cursors))
-	if r.cursors = append(r.cursors, c); len(r.cursors) > len(r.inline) {
+	r.cursors = append(r.cursors, c)
+	if len(r.cursors) > len(r.inline) {
 		clear(r.inline[:])
 	}
 	c.subscriber.gateway.unread += r.unreadBytes() - before

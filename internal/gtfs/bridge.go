@@ -108,7 +108,8 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 	b.due.Store(nil)
 	defer func() { b.due.Store(new(time.Now().Add(b.Wait))) }()
 	f := b.next
-	if b.next = nil; f == nil {
+	b.next = nil
+	if f == nil {
 		f = b.startFetch(ctx)
 	}
 	hung := time.AfterFunc(hungFetch, func() { b.atWork.Store(false) })

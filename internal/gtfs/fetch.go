@@ -99,7 +99,8 @@ func (b *Bridge) get(ctx context.Context) (response *http.Response, withheld boo
 			return errors.New("too many redirects")
 		}
 		next.Header.Del("Referer") // its query may hold the key
-		if withheld = withheld || len(b.Header) > 0 && !sameServer(request.URL, next.URL); withheld {
+		withheld = withheld || len(b.Header) > 0 && !sameServer(request.URL, next.URL)
+		if withheld {
 			for name := range b.Header {
 				next.Header.Del(name)
 			}

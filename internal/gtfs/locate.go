@@ -34,7 +34,8 @@ func locate(stops, shape streets.Line) []float64 {
 			c.share, c.metres = streets.Nearest(shape[j], shape[j+1], p)
 			if i > 0 {
 				last := choices[i-1]
-				if c.sum = last[j].sum; c.share < last[j].share {
+				c.sum = last[j].sum
+				if c.share < last[j].share {
 					c.sum += maxDetour // it would be driving backwards
 				}
 				if earlier >= 0 && last[earlier].sum <= c.sum {

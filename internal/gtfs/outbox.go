@@ -103,7 +103,8 @@ func (o *outbox) record(d *delivery, a attempt) (left []reading.Reading) {
 		o.statuses = map[string]int{}
 	}
 	for i, status := range a.statuses {
-		if o.statuses[status.String()]++; a.fresh {
+		o.statuses[status.String()]++
+		if a.fresh {
 			o.lateness.Note(status, a.sent.UnixMilli()-a.readings[i].Time)
 		}
 		if status == reading.Unknown || status == reading.Shed {
@@ -121,7 +122,8 @@ func (o *outbox) record(d *delivery, a attempt) (left []reading.Reading) {
 	} else if !a.interrupted {
 		o.unacked, left = append(o.unacked, left...), nil
 	}
-	if d.backlog = len(left); d.backlog == 0 {
+	d.backlog = len(left)
+	if d.backlog == 0 {
 		o.underWay = slices.DeleteFunc(o.underWay, func(other *delivery) bool { return other == d })
 	}
 	o.giveUpOldest()

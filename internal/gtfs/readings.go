@@ -193,7 +193,8 @@ func (b *Bridge) locate(header *realtime.FeedHeader, stated *realtime.VehiclePos
 	if !ok || position == (grid.Point{}) || stated.Position.Longitude == nil || stated.Position.Latitude == nil {
 		return r, NoPosition
 	}
-	if r.Time = millis(stamp); r.Time == 0 {
+	r.Time = millis(stamp)
+	if r.Time == 0 {
 		return r, NoTime
 	}
 	// Some feeds write -1 for no bearing or no speed.
@@ -205,7 +206,8 @@ func (b *Bridge) locate(header *realtime.FeedHeader, stated *realtime.VehiclePos
 		r.statedMPS = new(float64(*speed) * cmp.Or(b.MPSPerUnit, 1))
 	}
 	id := cmp.Or(stated.Vehicle.GetId(), stated.Vehicle.GetLicensePlate())
-	if r.named = id != ""; !r.named {
+	r.named = id != ""
+	if !r.named {
 		// An entity's id may change with each feed, and several vehicles may have one label. So the report stands for
 		// itself: it is the same reading whenever it is seen, and has no earlier report to derive a speed from.
 		id = fmt.Sprintf("%s/%d/%d/%d", stated.Vehicle.GetLabel(), r.Time/1000, position.X, position.Y)

@@ -55,7 +55,8 @@ type Flaws struct {
 
 func (f *Flaws) add(format string, args ...any) {
 	const quoted = 10
-	if f.Count++; f.Count <= quoted {
+	f.Count++
+	if f.Count <= quoted {
 		f.First = append(f.First, fmt.Sprintf(format, args...))
 	}
 }

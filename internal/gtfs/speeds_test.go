@@ -99,7 +99,8 @@ func TestBusesStandInAFeedThatLeavesOutASpeedOfZero(t *testing.T) {
 	for _, none := range []*float32{nil, new(float32(-1)), new(float32(math.NaN()))} {
 		speeds, _ := newHarness(t).drive(6, func(feed, id int) *realtime.FeedEntity {
 			entity := northbound(id, feed, 0)
-			if entity.Vehicle.Position.Speed = none; id < 4 {
+			entity.Vehicle.Position.Speed = none
+			if id < 4 {
 				entity = northbound(id, feed, 10*feed)
 				entity.Vehicle.Position.Speed = ten
 			}
@@ -122,7 +123,8 @@ func TestABusThatStandsKeepsItsBearing(t *testing.T) {
 	r := newHarness(t)
 	r.drive(6, func(feed, id int) *realtime.FeedEntity {
 		entity := northbound(id, feed, 10*min(feed, 1))
-		if entity.Vehicle.Position.Speed = new(float32(0)); feed < 2 {
+		entity.Vehicle.Position.Speed = new(float32(0))
+		if feed < 2 {
 			entity.Vehicle.Position.Speed, entity.Vehicle.Position.Bearing = ten, new(float32(5))
 		}
 		return entity

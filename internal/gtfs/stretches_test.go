@@ -68,7 +68,8 @@ func TestAnUnusableScheduleIsExplained(t *testing.T) {
 		{"stop_times.txt", "trip_id,stop_id,stop_sequence\n", "no bus or tram trips"},
 	} {
 		files := maps.Clone(sampleSchedule)
-		if files[c[0]] = c[1]; c[1] == "absent" {
+		files[c[0]] = c[1]
+		if c[1] == "absent" {
 			delete(files, c[0])
 		}
 		if _, _, err := ReadRoutes(folderOf(files), nil); err == nil || !strings.Contains(err.Error(), c[2]) {

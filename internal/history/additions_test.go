@@ -198,7 +198,8 @@ func TestOnlyAnImportOfAllItsReadingsReplacesARecordedBinAndThatCanBeCorrected(t
 			}
 		}
 	}
-	if d = newGracedDay(t, 8); isTaken(9, 12) {
+	d = newGracedDay(t, 8)
+	if isTaken(9, 12) {
 		t.Error("a whole bin is replaced")
 	}
 }

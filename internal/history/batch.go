@@ -147,7 +147,8 @@ func (m *merging) load(ctx context.Context, midnight reading.Second, files []fil
 	bytes, limited := 0, *want
 	limited.memory = &allowance{most: int64(m.MaxBytes), cancel: func() { stop(ErrTooLarge) }}
 	err := m.read(ctx, midnight, files, &limited, func(b *Bin) {
-		if bytes += copies * b.Bytes(); m.MaxBytes > 0 && bytes > m.MaxBytes {
+		bytes += copies * b.Bytes()
+		if m.MaxBytes > 0 && bytes > m.MaxBytes {
 			stop(ErrTooLarge)
 		} else {
 			m.stored[b.key()] = b.clone()
@@ -167,8 +168,11 @@ func (m *merging) add(ctx context.Context, in *api.BatchBin, replace bool) error
 			if old != nil && old.fragment() && slices.ContainsFunc(in.Merges, func(m api.Merge) bool { return m.Manifest == old.Manifest && !m.Fragment }) {
 				own[i] = *old
 				own[i].ImportedMS, own[i].NextArrivalMS = m.to.ImportedMS, 0
-			} else if own[i].ImportedMS = BeforeAllImports; in.Fragment {
-				own[i].NextArrivalMS = in.StartMS
+			} else {
+				own[i].ImportedMS = BeforeAllImports
+				if in.Fragment {
+					own[i].NextArrivalMS = in.StartMS
+				}
 			}
 		}
 		m.bins = append(m.bins, slices.DeleteFunc(own, func(b Bin) bool { return b.fragment() })...)
@@ -226,7 +230,8 @@ func (m *merging) keep(ctx context.Context, rows []Bin, queries []int, merge *ap
 	m.list(name, startMS, append(listed, merge.Part))
 	for _, i := range queries {
 		parts, err := m.stored[rows[i].key()].parts()
-		if parts, ok = pick(parts, merge.Keep); err != nil || !ok {
+		parts, ok = pick(parts, merge.Keep)
+		if err != nil || !ok {
 			return ErrMalformed
 		}
 		rows[i] = added[i]
@@ -281,7 +286,8 @@ func (m *merging) writeManifests(ctx context.Context) (bytes int, _ error) {
 		}
 		if names[b.Manifest] == "" {
 			text, err := json.Marshal(m.new[b.Manifest])
-			if bytes += max(len(text), LeastFileBytes); err == nil {
+			bytes += max(len(text), LeastFileBytes)
+			if err == nil {
 				names[b.Manifest], err = m.WriteNote(ctx, api.Note{DayMS: b.StartMS, Data: text})
 			}
 			if err != nil {

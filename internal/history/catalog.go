@@ -151,7 +151,8 @@ func (c *catalog) current(u unit, days span) (files []sumFile) {
 		if f.unit != u || f.digest != digest || f.first != next {
 			continue
 		}
-		if files, next = append(files, f), f.last+1; f.last == math.MaxUint64 {
+		files, next = append(files, f), f.last+1
+		if f.last == math.MaxUint64 {
 			return files
 		}
 	}

@@ -133,7 +133,8 @@ func batches(files []file) (batches [][]file) {
 		if lane < 0 {
 			lane, lanes = len(lanes), append(lanes, 0)
 		}
-		if lanes[lane] = f.last; lane/mostOpenFiles == len(batches) {
+		lanes[lane] = f.last
+		if lane/mostOpenFiles == len(batches) {
 			batches = append(batches, nil)
 		}
 		batches[lane/mostOpenFiles] = append(batches[lane/mostOpenFiles], f)

@@ -113,7 +113,8 @@ func (c *cursor) fill() (err error) {
 		if c.groupIsWanted() {
 			err = c.decode(c.parquet.RowGroups()[c.group].ColumnChunks())
 		}
-		if c.group++; c.group == len(c.parquet.RowGroups()) {
+		c.group++
+		if c.group == len(c.parquet.RowGroups()) {
 			c.parquet, c.buffer = nil, nil
 		}
 	}

@@ -74,11 +74,13 @@ func (h *History) addSpans(ctx context.Context, f file, spans map[span]bool) err
 	left, read := 2*day, span{f.to, f.from}
 	err := h.merge(ctx, []file{f}, &everything, true, func(b *Bin) error {
 		bin := span{b.Start(), b.Start() + reading.Second(b.Seconds)}
-		if read = (span{min(read.from, bin.from), max(read.to, bin.to)}); b.Observed == 0 {
+		read = (span{min(read.from, bin.from), max(read.to, bin.to)})
+		if b.Observed == 0 {
 			return nil
 		}
 		spans[bin] = true
-		if left -= bin.to - bin.from; left <= 0 {
+		left -= bin.to - bin.from
+		if left <= 0 {
 			return enough
 		}
 		return nil

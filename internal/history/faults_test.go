@@ -313,7 +313,8 @@ func (f *fixture) peakHeap(work func()) (peak int) {
 	}
 	before, reads := live(), 0
 	f.files.Before = func(call, _ string) error {
-		if reads++; call == "read" && reads%25 == 0 {
+		reads++
+		if call == "read" && reads%25 == 0 {
 			peak = max(peak, live()-before)
 		}
 		return nil

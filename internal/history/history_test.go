@@ -248,13 +248,16 @@ func TestCompactionLosesNothingWhereverItIsCutShort(t *testing.T) {
 			f.files.Before = func(call, _ string) error {
 				if call != "write" && call != "remove" {
 					return nil
-				} else if changes++; changes > allowed && changes <= allowed+failures {
+				}
+				changes++
+				if changes > allowed && changes <= allowed+failures {
 					return errors.New("failed")
 				}
 				return nil
 			}
 			done = f.Compact(t.Context(), later, saturday) == nil
-			if f.files.Before = nil; !reflect.DeepEqual(f.ask(hourly), want) {
+			f.files.Before = nil
+			if !reflect.DeepEqual(f.ask(hourly), want) {
 				t.Fatalf("the answers differ after %d changes and %d failures", allowed, failures)
 			}
 		}
@@ -316,7 +319,8 @@ func TestRemovingAQueryLeavesTheOthers(t *testing.T) {
 	if whole := f.ask(api.HistoryRequest{})[1][0]; whole.Status != answer.Incomplete || whole.Covered != 0 || listed("") != 0 {
 		t.Errorf("%+v is left", whole)
 	}
-	if got[1] = want[1]; !reflect.DeepEqual(got, want) {
+	got[1] = want[1]
+	if !reflect.DeepEqual(got, want) {
 		t.Error("other queries' answers differ")
 	}
 }

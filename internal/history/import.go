@@ -27,7 +27,8 @@ func Imported(q *view.Query, counts *api.ImportedBin, seconds int, importedMS in
 		return b, errors.New("speeds_cmps and counts differ in length")
 	}
 	if counts.Observed != nil {
-		if b.Observed = *counts.Observed; !(b.Observed >= 0 && b.Observed <= 1) {
+		b.Observed = *counts.Observed
+		if !(b.Observed >= 0 && b.Observed <= 1) {
 			return b, errors.New("observed must be from 0 to 1")
 		}
 	}
@@ -142,7 +143,8 @@ func (r *recordedBin) with(b *Bin) *recordedBin {
 	if r == nil {
 		r = &recordedBin{}
 	}
-	if r.replaced = r.replaced || b.Replaces != 0 && b.ImportedMS != 0; !r.has(b.ArrivalMS) {
+	r.replaced = r.replaced || b.Replaces != 0 && b.ImportedMS != 0
+	if !r.has(b.ArrivalMS) {
 		r.rows = append(r.rows, recordedRow{b.ArrivalMS, b.NextArrivalMS, b.Count})
 	}
 	return r

@@ -74,7 +74,8 @@ func TestMaskedBinsAreMissingAndComeBackAfterACompaction(t *testing.T) {
 	start := reading.SecondOf(saturday.UnixMilli())
 	masks := view.Masks{Spans: []view.Span{{From: start + binS + 1, Through: start + binS + 1}}}
 	for _, masked := range []bool{true, false} {
-		if f.Masked = nil; masked {
+		f.Masked = nil
+		if masked {
 			f.Masked = MaskedIn(&view.View{Groups: map[city.StationID]view.Group{0: {Masks: masks}}})
 		}
 		f.check(f.Compact(t.Context(), later, time.Time{}))

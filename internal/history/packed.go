@@ -63,7 +63,8 @@ func (b *Bin) unpack(from []byte) (rest []byte, err error) {
 		return n
 	}
 	b.Observed, b.Count, b.Standing, b.Sum, b.Slack = math.Float64frombits(next()^math.Float64bits(1)), next(), int64(next()), next(), next()
-	if b.lacking = 0; b.Count == 0 && b.Observed < -1 && b.Observed >= -math.MaxUint32 {
+	b.lacking = 0
+	if b.Count == 0 && b.Observed < -1 && b.Observed >= -math.MaxUint32 {
 		b.Observed, b.lacking = 0, uint64(-b.Observed)
 	}
 	entries := next()
@@ -134,7 +135,8 @@ func (b *Bin) join(parts []Bin, epsilon float64) (err error) {
 		if panes[i], err = part.pane(); err != nil {
 			return ErrMalformed
 		}
-		if b.Parts = part.Pack(b.Parts); part.Count == 0 {
+		b.Parts = part.Pack(b.Parts)
+		if part.Count == 0 {
 			lacking += max(1-part.Observed, float64(part.lacking))
 		} else {
 			lacking += float64(part.Count) * (1/part.Observed - 1)

@@ -33,7 +33,8 @@ var (
 
 // hasAny reports whether any generation from first to last is selected.
 func (s *selection) hasAny(first, last uint64) bool {
-	if first, last = max(first, s.least), min(last, s.beyond-1); first > last {
+	first, last = max(first, s.least), min(last, s.beyond-1)
+	if first > last {
 		return false
 	}
 	i, _ := slices.BinarySearch(s.generations, first)
@@ -150,7 +151,8 @@ func (h *History) merge(ctx context.Context, files []file, want *selection, skip
 				}
 			}
 		}
-		if c.bins = c.bins[1:]; len(c.bins) == 0 {
+		c.bins = c.bins[1:]
+		if len(c.bins) == 0 {
 			if err := errors.Join(ctx.Err(), c.fill()); errors.Is(err, errDamaged) && skipDamaged {
 				h.Log.Error("skipped a file of history", "error", err)
 				c.bins, damaged = nil, append(damaged, c.file)

@@ -128,7 +128,8 @@ type varints []byte
 func (v varints) at(i int) (n uint64, next int) {
 	for shift := uint(0); ; shift += 7 {
 		b := v[i]
-		if n, i = n|uint64(b&0x7f)<<(shift%64), i+1; b < 0x80 {
+		n, i = n|uint64(b&0x7f)<<(shift%64), i+1
+		if b < 0x80 {
 			return n, i
 		}
 	}

@@ -68,7 +68,8 @@ func (h *History) sum(ctx context.Context, c *catalog, settled time.Time) error 
 		if midnight < month.to {
 			continue
 		}
-		if month = monthOf(midnight); month.to <= final && (changed || month.from >= h.TendFrom) && c.current(ofMonth, month) == nil {
+		month = monthOf(midnight)
+		if month.to <= final && (changed || month.from >= h.TendFrom) && c.current(ofMonth, month) == nil {
 			failures = append(failures, h.sumMonth(ctx, c, month))
 		}
 	}
@@ -140,7 +141,8 @@ func (h *History) sumMonth(ctx context.Context, c *catalog, month span) error {
 	bytesUpTo := map[uint64]uint64{math.MaxUint64: sumReadBytes} // of the blocks that end with a generation
 	for midnight := month.from; midnight < month.to; midnight += day {
 		files := c.current(ofDay, dayAt(midnight))
-		if days = append(days, files); files == nil && c.hasBins(midnight) {
+		days = append(days, files)
+		if files == nil && c.hasBins(midnight) {
 			return nil
 		}
 		for i := range files {
@@ -161,7 +163,8 @@ func (h *History) sumMonth(ctx context.Context, c *catalog, month span) error {
 	whole, lastArrivalMS := h.newSummer(ctx, c, ofMonth, month, versions), lastArrivalOf(slices.Concat(days...))
 	var first, bytes uint64
 	for _, last := range slices.Sorted(maps.Keys(bytesUpTo)) {
-		if bytes += bytesUpTo[last]; bytes < sumReadBytes {
+		bytes += bytesUpTo[last]
+		if bytes < sumReadBytes {
 			continue
 		}
 		terms := map[uint64][]term{}
@@ -212,10 +215,12 @@ type summer struct {
 // add counts a term in the sum that begins at a second. Any rows that it has or awaits arrive by a time.
 func (s *summer) add(t *term, start reading.Second, lastArrivalMS int64) {
 	of := t.origin
-	if of.start = start; of != s.sum.origin {
+	of.start = start
+	if of != s.sum.origin {
 		s.flush()
 	}
-	if s.begun, s.sum.origin, s.lastArrivalMS = true, of, max(s.lastArrivalMS, lastArrivalMS); t.totals.Weight > maxWeight-s.sum.totals.Weight {
+	s.begun, s.sum.origin, s.lastArrivalMS = true, of, max(s.lastArrivalMS, lastArrivalMS)
+	if t.totals.Weight > maxWeight-s.sum.totals.Weight {
 		return
 	}
 	for i, speed := range t.speeds {

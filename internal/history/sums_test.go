@@ -44,7 +44,8 @@ func summedFixture(t *testing.T) *fixture {
 			case 2:
 				addition := f.bin(q, at, 0, []uint16{77})
 				b.NextArrivalMS = at.Add(time.Hour).UnixMilli()
-				if addition.ArrivalMS = b.NextArrivalMS; i == 0 || random.IntN(50) > 0 {
+				addition.ArrivalMS = b.NextArrivalMS
+				if i == 0 || random.IntN(50) > 0 {
 					bins = append(bins, addition)
 				}
 			case 3:

@@ -102,7 +102,8 @@ func (c *chain) next(b *Bin, arrivedBeforeMS int64, visit func(*term)) {
 		visit(&c.held[i])
 	}
 	c.held = c.held[:0]
-	if t.bins, t.mayGrow, t.facts = 1, b.NextArrivalMS != 0, c.facts; b.ImportedMS != 0 {
+	t.bins, t.mayGrow, t.facts = 1, b.NextArrivalMS != 0, c.facts
+	if b.ImportedMS != 0 {
 		t.imported = 1
 	}
 	t.silent, t.unjudgedBins = min(len(c.facts.Silent), 1), b.loweredForUnjudged()

@@ -73,7 +73,8 @@ func (w *writer) add(ctx context.Context, b *Bin) error {
 	if _, err := w.parquet.Write([]Bin{*b}); err != nil {
 		return err
 	}
-	if w.entries += entriesPerRow + len(b.Speeds); w.entries < groupEntries {
+	w.entries += entriesPerRow + len(b.Speeds)
+	if w.entries < groupEntries {
 		return nil
 	}
 	w.entries = 0

@@ -24,7 +24,8 @@ type Archive interface {
 // IntoArchive says, before Cover and any Add, that the readings also go into an archive that keeps them for some days.
 func (im *Importer) IntoArchive(to Archive, days int) {
 	im.archive, im.oldestArchivedMS = to, oldestOf(time.Now(), days, im.binMS)
-	if im.oldestMS = min(im.oldestMS, im.oldestArchivedMS); len(im.queries) == 0 {
+	im.oldestMS = min(im.oldestMS, im.oldestArchivedMS)
+	if len(im.queries) == 0 {
 		im.oldestMS = im.oldestArchivedMS
 	}
 }

@@ -120,12 +120,14 @@ func (t *target) match(ctx context.Context, b *bin, m *api.Manifest) (c comparis
 		if t.Additional && part.UnreadSum != 0 { // Only parts of earlier versions need those guesses.
 			anothers, lacksUnreadable = false, !b.accountsFor(part.UnreadSum, old)
 		}
-		if c.same += len(old) - len(different); len(lacked) == 0 && !anothers && !lacksUnreadable {
+		c.same += len(old) - len(different)
+		if len(lacked) == 0 && !anothers && !lacksUnreadable {
 			c.corrected += len(different)
 			continue
 		}
 		c.keep, c.repeats = append(c.keep, i), append(c.repeats, old.without(different, identical)...)
-		if c.contradict[i] = len(different) - len(lacked); len(old) == 0 && unreadableRows(m, i) > 0 {
+		c.contradict[i] = len(different) - len(lacked)
+		if len(old) == 0 && unreadableRows(m, i) > 0 {
 			c.unread = append(c.unread, fingerprint(part.Import))
 		}
 	}
@@ -250,12 +252,15 @@ func (t *target) addOverlaps(ctx context.Context, overlaps map[uint64]*overlap, 
 			if counted[part.Import] {
 				continue
 			}
-			if counted[part.Import] = true; overlaps[part.Import] == nil {
+			counted[part.Import] = true
+			if overlaps[part.Import] == nil {
 				overlaps[part.Import] = &overlap{rows: part.ImportRows, firstLackedMS: math.MaxInt64}
 			}
 			o, old := overlaps[part.Import], c.parts[i]
-			if o.inSameBins += min(len(old), len(b.fingerprints)); len(old) == 0 && len(b.fingerprints) > 0 && unreadableRows(&m, i) > 0 {
-				if o.overUnread += len(b.fingerprints); part.Unreadable == nil || 2*unreadableRows(&m, i) >= len(b.fingerprints) {
+			o.inSameBins += min(len(old), len(b.fingerprints))
+			if len(old) == 0 && len(b.fingerprints) > 0 && unreadableRows(&m, i) > 0 {
+				o.overUnread += len(b.fingerprints)
+				if part.Unreadable == nil || 2*unreadableRows(&m, i) >= len(b.fingerprints) {
 					o.unreadBins++
 				}
 			}

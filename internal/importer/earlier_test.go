@@ -250,7 +250,8 @@ func TestAnImportCountsThoughAnotherToItsBinsCrashesAtAnyPoint(t *testing.T) {
 						if aside {
 							return nil
 						}
-						if calls++; calls == pause {
+						calls++
+						if calls == pause {
 							aside, paused = true, true
 							other.take(prepare, whole)
 							aside = false
@@ -258,14 +259,16 @@ func TestAnImportCountsThoughAnotherToItsBinsCrashesAtAnyPoint(t *testing.T) {
 						if paused && (call == "write" || call == "remove") {
 							changes++
 						}
-						if crashed = changes > further; crashed {
+						crashed = changes > further
+						if crashed {
 							return errors.New("crashed")
 						}
 						return nil
 					}
 					c.once = true
 					c.run(nil, fileOf(crashing))
-					if files.Before = nil; paused {
+					files.Before = nil
+					if paused {
 						c.take(nil, crashing)
 						c.has("all", whole, crashing)
 					}

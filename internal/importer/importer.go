@@ -167,7 +167,8 @@ func (im *Importer) addUnreadable(r *readfile.Row, ms int64) {
 		return
 	}
 	b, report := im.binAt(ms), reading.Reading{Vehicle: r.Vehicle, Time: ms}
-	if b.unreadSum += fingerprintOf(&report, ms/im.binMS*im.binMS).reportHash(); r.HasPosition {
+	b.unreadSum += fingerprintOf(&report, ms/im.binMS*im.binMS).reportHash()
+	if r.HasPosition {
 		im.spool.add(&b.unreadable, readingOf(r))
 	} else {
 		b.unplaced++

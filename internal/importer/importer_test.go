@@ -102,7 +102,8 @@ func newCluster(t *testing.T) *cluster {
 
 func (c *cluster) find(named []api.BatchQuery) (queries []*view.Query) {
 	for _, q := range named {
-		if queries = append(queries, c.queries[q.ID]); q.FirstGeneration != c.queries[q.ID].Key {
+		queries = append(queries, c.queries[q.ID])
+		if q.FirstGeneration != c.queries[q.ID].Key {
 			c.t.Errorf("the import may reach another query: %+v", q)
 		}
 	}
@@ -145,7 +146,8 @@ func (c *cluster) run(prepare func(*Importer), files ...string) outcome {
 		queries = append(queries, registered(id))
 	}
 	im := must(New(c.city, queries))
-	if im.spool.most = 5; prepare != nil {
+	im.spool.most = 5
+	if prepare != nil {
 		prepare(im)
 	}
 	o := outcome{cluster: c, Report: must(readfile.Read(c.t.Context(), []string{folder}, readfile.Format{}, im.Sink()))}
@@ -176,7 +178,8 @@ func (c *cluster) want(t *testing.T, all map[string]string) {
 	for id, want := range all {
 		var got []string
 		for _, b := range c.bins(id) {
-			if got = append(got, fmt.Sprint(b.Count)); b.Observed < 1 {
+			got = append(got, fmt.Sprint(b.Count))
+			if b.Observed < 1 {
 				got[len(got)-1] += fmt.Sprintf("@%.2f", b.Observed)
 			}
 		}

@@ -74,7 +74,8 @@ func (im *Importer) afterStrays(starts []int64) int64 {
 		before := starts[i]
 		apartMS := apart(start, before)
 		outer, most, paused = outer+im.bins[before].rows(), max(most, im.bins[before].rows()), paused || apartMS > im.binMS
-		if busiestOuter = max(busiestOuter, ofDays[i]); 20*outer >= im.usable || 20*busiestOuter >= busiest {
+		busiestOuter = max(busiestOuter, ofDays[i])
+		if 20*outer >= im.usable || 20*busiestOuter >= busiest {
 			break
 		}
 		veryFew := 100*outer <= im.usable && 100*busiestOuter <= busiest

@@ -41,7 +41,8 @@ func newCounter(c *city.City, queries []*view.Query) *counter {
 			forms := make([]*view.Query, len(queries))
 			for i, q := range queries {
 				forms[i] = new(*q)
-				if forms[i].Filter, forms[i].Course, forms[i].Against = (reading.Filter{Tags: q.Tags}), nil, false; keepClasses {
+				forms[i].Filter, forms[i].Course, forms[i].Against = (reading.Filter{Tags: q.Tags}), nil, false
+				if keepClasses {
 					forms[i].Classes = q.Classes
 				}
 			}
@@ -58,7 +59,8 @@ func newCounter(c *city.City, queries []*view.Query) *counter {
 func (c *counter) count(b *bin) []history.Bin {
 	bins := c.bins(c.exact(), b.start, b.readings)
 	for i := range bins {
-		if bins[i].Observed = b.observed; b.observed == 0 {
+		bins[i].Observed = b.observed
+		if b.observed == 0 {
 			bins[i].Lack(uint64(b.unplaced))
 		}
 	}
@@ -86,7 +88,8 @@ func (c *counter) count(b *bin) []history.Bin {
 		if needsClass(q) {
 			all += noClass[i].Count
 		}
-		if bins[i].Observed *= shareOf(int(clear), int(all)); bins[i].Observed == 0 {
+		bins[i].Observed *= shareOf(int(clear), int(all))
+		if bins[i].Observed == 0 {
 			bins[i].Lack(all + uint64(b.unplaced))
 		}
 	}
@@ -98,7 +101,8 @@ func (c *counter) bins(binner *history.Binner, startMS int64, rows []reading.Rea
 	readings := slices.Clone(rows)
 	for i := range readings {
 		r := &readings[i]
-		if r.Time = startMS; r.Attributes.Class() == unknownClass {
+		r.Time = startMS
+		if r.Attributes.Class() == unknownClass {
 			r.Attributes = reading.AttributesOf(r.Attributes.Heading(), reading.Other).With(r.Attributes.Cohort())
 		}
 	}

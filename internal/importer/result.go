@@ -80,8 +80,11 @@ func (r *Result) add(queries []api.BatchQuery, updates []update, recorded map[st
 			b := &u.own.counts[i]
 			if _, found := slices.BinarySearch(refused, u.start); found {
 				unused = Unused{unused.Bins + 1, unused.Readings + int(b.Count)}
-			} else if counted, taken = counted+int(b.Count), true; b.Observed < 1 {
-				r.unobserved[q.ID] += 1 - b.Observed
+			} else {
+				counted, taken = counted+int(b.Count), true
+				if b.Observed < 1 {
+					r.unobserved[q.ID] += 1 - b.Observed
+				}
 			}
 		}
 		if unused.Bins > 0 {

@@ -68,7 +68,8 @@ func (im *Importer) Send(ctx context.Context, to Cluster, progress func(share fl
 			im.result.Strays += b.rows()
 		}
 	}
-	if im.rowless = len(starts) - len(im.bins); len(targets) == 0 || len(starts) == 0 {
+	im.rowless = len(starts) - len(im.bins)
+	if len(targets) == 0 || len(starts) == 0 {
 		return im.result, nil
 	}
 	for _, t := range targets {
@@ -109,7 +110,8 @@ func (im *Importer) sendAll(ctx context.Context, starts []int64, targets []*targ
 		if previous != nil {
 			b.turn = previous.headed
 		}
-		if previous = b; room.Acquire(batchCtx, rows) != nil {
+		previous = b
+		if room.Acquire(batchCtx, rows) != nil {
 			break
 		}
 		all.Go(func() error {

@@ -59,7 +59,8 @@ func (s *spool) saveIfFull() (err error) {
 		n, err = s.file.Write(bytesOf(l.last))
 		l.runs, l.last, s.size = append(l.runs, stretch{s.size, len(l.last)}), nil, s.size+int64(n)
 	}
-	if s.unsaved, s.inMemory = nil, 0; err != nil {
+	s.unsaved, s.inMemory = nil, 0
+	if err != nil {
 		return fmt.Errorf("the rows must wait in a temporary file, so set TMPDIR to a folder with room for %d bytes each: %w", rowBytes, err)
 	}
 	return nil

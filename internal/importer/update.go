@@ -43,8 +43,11 @@ func (t *target) newPart(b *bin) *part {
 	if t.onNetwork != nil {
 		p.counts = make([]history.Bin, 1)
 		p.rows, p.counts[0] = t.onNetwork(b)
-	} else if p.counts = t.count(b); t.rows != nil {
-		p.rows = t.rows(b)
+	} else {
+		p.counts = t.count(b)
+		if t.rows != nil {
+			p.rows = t.rows(b)
+		}
 	}
 	if p.rows != nil {
 		p.RowsChecksum = xxhash.Sum64(p.rows)
@@ -71,7 +74,8 @@ func (t *target) newUpdate(ctx context.Context, b *bin, earlier, beside map[int6
 		if len(c.keep) > 0 && !b.noRows {
 			merged.added = t.newPart(b.without(c.repeats))
 		}
-		if u.merges, others = append(u.merges, merged), append(others, merged.others); c.same+c.corrected > u.same+u.corrected {
+		u.merges, others = append(u.merges, merged), append(others, merged.others)
+		if c.same+c.corrected > u.same+u.corrected {
 			u.same, u.corrected = c.same, c.corrected
 		}
 	}
@@ -80,7 +84,8 @@ func (t *target) newUpdate(ctx context.Context, b *bin, earlier, beside map[int6
 			continue
 		}
 		c, err := t.other.compare(ctx, b, &m)
-		if others = append(others, c.others()); err == nil && t.other.rows != nil && len(c.keep) > 0 && !b.noRows {
+		others = append(others, c.others())
+		if err == nil && t.other.rows != nil && len(c.keep) > 0 && !b.noRows {
 			err = t.countArchived(ctx, &u, &m, &c)
 		}
 		if err != nil {

@@ -90,7 +90,8 @@ func (p *pass) extend(spans []span) (back bool) {
 			spans = append(spans, span{p.ledger.hold(kgo.EpochOffset{Epoch: -1, Offset: max(s.from.Offset, p.next)}), s.until})
 		}
 	}
-	if back = first.Offset < p.next; back {
+	back = first.Offset < p.next
+	if back {
 		p.next, p.at, p.caughtUp = first.Offset, lower(p.at, p.ledger.hold(first.EpochOffset)), false
 	}
 	p.spans = joined(spans)

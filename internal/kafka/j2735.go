@@ -98,7 +98,8 @@ func (m *odeMessage) reading() (r reading.Reading, err error) {
 	if !ok {
 		return r, errors.New("position: unavailable")
 	}
-	if ok = core.Speed != nil; ok {
+	ok = core.Speed != nil
+	if ok {
 		r.Speed, ok = reading.SpeedOf(*core.Speed)
 	}
 	if !ok {

@@ -73,7 +73,8 @@ func TestASourceRenewsAPartitionOnlyWhileItKeepsUp(t *testing.T) {
 		{what: "more come", end: 900, wantRenewal: true},
 		{what: "the topic is made again", end: 0, wantRenewal: true},
 	} {
-		if c.next = step.next; c.next > 0 {
+		c.next = step.next
+		if c.next > 0 {
 			s.noteProgress(c, step.fetchedTo, step.end, step.allTooOld)
 		}
 		if got := s.renewals(t.Context(), &growingPartition{step.end}); len(got) > 0 != step.wantRenewal {

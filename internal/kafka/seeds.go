@@ -57,7 +57,8 @@ func (s *Source) watchSeeds(ctx context.Context) (stop func(), err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	brokers, chosen := prober.SeedBrokers(), -1
 	choose := func() {
-		if chosen = firstToAnswer(ctx, brokers); chosen < 0 {
+		chosen = firstToAnswer(ctx, brokers)
+		if chosen < 0 {
 			s.seeds.choose(s.Brokers)
 		} else {
 			s.seeds.choose(s.Brokers[chosen : chosen+1])

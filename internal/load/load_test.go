@@ -59,7 +59,8 @@ func (f *fake) statusesFor(station int, readings []client.Reading) (statuses []c
 			f.tooSoon++
 		}
 		v := f.status(station, r)
-		if statuses = append(statuses, v); v == client.Saved {
+		statuses = append(statuses, v)
+		if v == client.Saved {
 			if f.savedAt[r] == nil {
 				f.savedAt[r] = map[int]bool{}
 			}

@@ -127,7 +127,8 @@ func (s *Sender) addToTotals(ss *StationSecond) {
 	var delayed, graceMS int64
 	for i, statuses := range ss.Statuses {
 		delayed += int64(min(ss.Ages[i], 1))
-		if counts[statuses]++; statuses.Contradictory() {
+		counts[statuses]++
+		if statuses.Contradictory() {
 			contradictions = append(contradictions, acks.Contradiction{Reading: ss.Readings[i], Statuses: statuses})
 		}
 	}

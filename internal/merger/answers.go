@@ -174,7 +174,8 @@ func (a *answerer) answer(q *query.State, b *answerBuffer, newest reading.Second
 		if complete && a.cluster.MasksUnsure != 0 && millis < a.lastChance(q) {
 			return
 		}
-		if q.Behind = complete && !summed || answered >= windowsAtOnce && (!q.Small || answered == smallWindowsAtOnce); q.Behind {
+		q.Behind = complete && !summed || answered >= windowsAtOnce && (!q.Small || answered == smallWindowsAtOnce)
+		if q.Behind {
 			b.behind = append(b.behind, q)
 			return
 		}
@@ -206,7 +207,8 @@ func (a *answerer) waits(q *query.State, millis int64) bool {
 func (a *answerer) catchUp(now node.Now, newest reading.Second) bool {
 	const atOnce = 1024
 	queries := a.behind[:min(atOnce, len(a.behind))]
-	if a.behind = a.behind[len(queries):]; len(a.behind) == 0 {
+	a.behind = a.behind[len(queries):]
+	if len(a.behind) == 0 {
 		a.behind = nil
 	}
 	for _, q := range queries {

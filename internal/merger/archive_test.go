@@ -176,7 +176,8 @@ func TestTheArchiveWaitsForAnEpochUntilItIsClosedOrLost(t *testing.T) {
 			t.Fatalf("it has got to %d, and says %q", archiver.Before()-origin, archiver.Problem())
 		}
 		var lacking []reading.Second
-		if e.Lost = lost; lost {
+		e.Lost = lost
+		if lost {
 			lacking = []reading.Second{9}
 		} else {
 			e.Closed, e.Record.Second = true, origin+9

@@ -132,7 +132,8 @@ func checkComplete(r *record, h *answer.Answer, speeds []reading.Speed, fail fun
 	}
 	before := make([]float64, n+1) // the weight of the readings before each
 	for i, speed := range speeds {
-		if before[i+1] = before[i] + 1; r.Weight == reading.ByDistance {
+		before[i+1] = before[i] + 1
+		if r.Weight == reading.ByDistance {
 			before[i+1] = before[i] + float64(speed)
 		}
 	}

@@ -299,7 +299,8 @@ func (c *benchCity) addStreets(n int, street func(i int) traffic.Query) {
 			row.Weight, row.Thresholds = reading.ByDistance, []reading.Speed{reading.Speed(100 * q.LimitMPS)}
 		}
 		var straight bool
-		if row.Headings, straight = area.CommonHeadings(lines, q.Measures.Direction == api.Against); !straight {
+		row.Headings, straight = area.CommonHeadings(lines, q.Measures.Direction == api.Against)
+		if !straight {
 			row.Headings, row.Course, row.Against = reading.Headings{}, lines, q.Measures.Direction == api.Against
 		}
 		u.Queries.Put[q.ID] = &row
@@ -355,7 +356,8 @@ func (c *benchCity) second() {
 	frames := make([]wire.Message, groups)
 	for group := range city.StationID(groups) {
 		encoded := c.frame(group, c.next-1)
-		if frames[group] = (&wire.Delivery{Group: group, Frame: encoded}); !*cityPlain && c.late+c.bursts == 0 {
+		frames[group] = (&wire.Delivery{Group: group, Frame: encoded})
+		if !*cityPlain && c.late+c.bursts == 0 {
 			c.receive(group, &wire.SpeculativeFrame{Group: group, Frame: encoded})
 			frames[group] = &wire.ConfirmFrame{Group: group, Second: c.next - 1, Sum: xxhash.Sum64(encoded)}
 		}

@@ -65,7 +65,8 @@ func (a *answerer) takeOverdue(all *query.Table, millis int64) (queries []*query
 			queries = append(queries, all.Between(first+uint64(i), first+uint64(i)+1)...)
 		}
 		b.earliest = slices.Min(b.times[:])
-		if a.nextDeadline = min(a.nextDeadline, b.earliest); len(all.Between(first, first+blockKeys)) == 0 {
+		a.nextDeadline = min(a.nextDeadline, b.earliest)
+		if len(all.Between(first, first+blockKeys)) == 0 {
 			delete(a.blocks, number)
 		}
 	}

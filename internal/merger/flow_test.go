@@ -131,7 +131,8 @@ func TestAWindowWithoutANumberSaysWhetherLateReadingsStillCome(t *testing.T) {
 	for _, r := range queries {
 		seen := map[bool]int{}
 		for _, h := range r.received {
-			if seen[h.Flow.Lagging]++; h.Flow.Settling < 20-int(r.Delay) || h.Flow.Lagging != w.lags(r, &h.Answer) {
+			seen[h.Flow.Lagging]++
+			if h.Flow.Settling < 20-int(r.Delay) || h.Flow.Lagging != w.lags(r, &h.Answer) {
 				t.Fatalf("%+v has %+v at %d s", r.Spec, h.Answer, h.End-origin)
 			}
 		}

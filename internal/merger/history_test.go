@@ -29,7 +29,8 @@ func newHistoryHarness(t *testing.T, o options) historyHarness {
 	files := &memfiles.Store{}
 	configure := o.configure
 	o.configure = func(w *harness) {
-		if w.config.Store = files; configure != nil {
+		w.config.Store = files
+		if configure != nil {
 			configure(w)
 		}
 	}
@@ -405,7 +406,8 @@ func TestOnlyTheHomesOfQueriesThatWaitHoldTheirFrames(t *testing.T) {
 	w.silent[4] = false
 	w.run(60)
 	w.wantBins(w.lastKey, 5, 1050)
-	if written = w.hosts["a"].load()[0].Written; written.Recorded < origin+1050 || len(written.Unrecorded) > 0 {
+	written = w.hosts["a"].load()[0].Written
+	if written.Recorded < origin+1050 || len(written.Unrecorded) > 0 {
 		t.Errorf("afterwards it reports %+v", written)
 	}
 }

@@ -40,7 +40,8 @@ func (a *arrival) unpack(c *city.City) {
 
 // confirm adds an unpacked confirmation's difference, if it has one, to a speculative frame, if there is one.
 func (a *arrival) confirm(speculative *form.Frame) {
-	if a.confirmed = speculative; speculative != nil && len(a.frames) > 0 {
+	a.confirmed = speculative
+	if speculative != nil && len(a.frames) > 0 {
 		a.confirmed = speculative.With(a.frames[0])
 	}
 }

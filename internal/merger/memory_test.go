@@ -25,7 +25,8 @@ func TestSteadyQueriesKeepTheirRoomWhenOlderOnesOutgrowTheMemory(t *testing.T) {
 		w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 100 << 20 })
 		var growing []*record
 		for q := (view.Query{Spec: view.Spec{Area: w.intricate(1), Window: 1}}); len(growing) < 1500; {
-			if growing = append(growing, w.addQuery(q)); !c.alike {
+			growing = append(growing, w.addQuery(q))
+			if !c.alike {
 				q.MinSpeed++
 			}
 		}

@@ -78,7 +78,8 @@ func (m *Merger) reviewNetworks(reviews []budget.Review) []budget.Review {
 	for _, e := range m.engines {
 		usages := &wire.QueryUsages{Layout: e.layout.ID, Territory: e.index}
 		for account, standing := range e.networks.Accounts {
-			if reviews = append(reviews, budget.Review{Account: account}); standing {
+			reviews = append(reviews, budget.Review{Account: account})
+			if standing {
 				usages.Queries = append(usages.Queries, account.Usage())
 			}
 		}

@@ -84,10 +84,12 @@ func (w *harness) observed(r *record, start, end reading.Second, cutoffMS int64,
 			silent[f.Group] = true
 		}
 	}
-	if observed = 1; unobserved > 0 {
+	observed = 1
+	if unobserved > 0 {
 		observed = max(0, 1-unobserved/(area*float64(end-start)))
 	}
-	if saved = max(saved, count); refused > saved && count < r.MinCount && count > 0 {
+	saved = max(saved, count)
+	if refused > saved && count < r.MinCount && count > 0 {
 		observed = 0
 	} else if refused > saved {
 		observed = min(observed, float64(saved)/float64(saved+refused))

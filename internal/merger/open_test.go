@@ -194,7 +194,8 @@ func TestAnHoursBacklogInAFewFramesCountsOnceAndDelaysNoAnswer(t *testing.T) {
 		return ages
 	}
 	w.run(3)
-	if w.noneLate = true; w.hosts["a"].openQueries() < 2 {
+	w.noneLate = true
+	if w.hosts["a"].openQueries() < 2 {
 		t.Errorf("%d queries are open", w.hosts["a"].openQueries())
 	}
 	w.run(100)

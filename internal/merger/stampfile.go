@@ -79,7 +79,8 @@ func (m *Merger) keepStamps(now node.Now) {
 		b, _ := binary.Append(nil, binary.LittleEndian, rows) // Their size is fixed.
 		err = disk.WriteFile(folder, StampFile, withChecksum(cluster, b))
 	}, func(now node.Now) {
-		if f.busy, f.nextWrite = false, now.Mono+stampGap; err != nil {
+		f.busy, f.nextWrite = false, now.Mono+stampGap
+		if err != nil {
 			m.config.Log.Warn("cannot keep how far the groups' logs have got", "error", err)
 			f.stale, f.nextWrite = true, now.Mono+failedStampGap
 		}

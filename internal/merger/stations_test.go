@@ -81,7 +81,8 @@ func (w *harness) startStations() {
 
 func (w *harness) seal(s reading.Second) {
 	w.after(time.Second, func() { w.seal(s + 1) })
-	if w.saved[s] = w.speculativeReadings[s]; w.saved[s] == nil {
+	w.saved[s] = w.speculativeReadings[s]
+	if w.saved[s] == nil {
 		w.saved[s] = w.randomPunctual()
 	}
 	if w.speculating {

@@ -21,7 +21,8 @@ func TestRandomFaultsWithLongRefreshes(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runFaultsWithLateReadings(t, seed, []int{10, 20, 30}[seed%3], func(w *harness) {
-				if w.varyQuery = w.makeRoad; seed/2%2 == 0 {
+				w.varyQuery = w.makeRoad
+				if seed/2%2 == 0 {
 					w.holdLittle()
 				}
 				if seed%5 == 1 {

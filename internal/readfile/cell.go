@@ -111,7 +111,8 @@ func (c *cell) vehicle() (id uint64, ok bool) {
 			}
 		}
 		// R writes 2e+07 and Java 2.0E7, but 2E7 may well be hexadecimal.
-		if number, ok = numberIn(name); !ok || !strings.ContainsAny(name, "eE") || !strings.ContainsAny(name, ".,+") {
+		number, ok = numberIn(name)
+		if !ok || !strings.ContainsAny(name, "eE") || !strings.ContainsAny(name, ".,+") {
 			return reading.VehicleID(name), true
 		}
 	}

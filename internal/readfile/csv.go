@@ -69,7 +69,8 @@ func (j *job) readHead(path string, in *bufio.Reader) (best csvTable, lines int6
 	var number int64
 	var end, bestEnd int
 	for line := range bytes.Lines(head) {
-		if number, end = number+1, end+len(line); number > headLines || problem == nil {
+		number, end = number+1, end+len(line)
+		if number > headLines || problem == nil {
 			break
 		}
 		for _, separator := range ",;\t|" {
@@ -77,7 +78,8 @@ func (j *job) readHead(path string, in *bufio.Reader) (best csvTable, lines int6
 			for i := range columns {
 				columns[i] = strings.TrimSpace(columns[i])
 			}
-			if columns = withoutEmptyEnd(columns, 0); len(columns) == 0 {
+			columns = withoutEmptyEnd(columns, 0)
+			if len(columns) == 0 {
 				continue
 			}
 			t, err := j.format.newTable(path, columns)
@@ -109,7 +111,8 @@ func readBlock(in *bufio.Reader) ([]byte, error) {
 		var line []byte
 		line, err = in.ReadBytes('\n')
 		block.Write(line)
-		if quotes += bytes.Count(line, []byte(`"`)); quotes%2 == 0 || block.Len() > csvBlock+longestField {
+		quotes += bytes.Count(line, []byte(`"`))
+		if quotes%2 == 0 || block.Len() > csvBlock+longestField {
 			break
 		}
 	}
@@ -153,7 +156,8 @@ func (t csvTable) parse(p *parser, block []byte, linesBefore int64) error {
 		if err == io.EOF {
 			return p.flush()
 		}
-		if start, end = end, base+int(in.InputOffset()); err != nil {
+		start, end = end, base+int(in.InputOffset())
+		if err != nil {
 			// A stray quote must not take later lines with it.
 			rest := bytes.TrimLeft(block[start:], "\r\n")
 			line, _, _ := bytes.Cut(rest, []byte("\n"))

@@ -123,11 +123,13 @@ func (f *Format) check() (err error) {
 	}
 	known := slices.Sorted(maps.Keys(f.classes))
 	var ok bool
-	if f.class, ok = reading.ParseClass(f.Class); !ok && f.Class != "" {
+	f.class, ok = reading.ParseClass(f.Class)
+	if !ok && f.Class != "" {
 		return fmt.Errorf("--class: there is no class %q: %s", f.Class, mistake.Name(f.Class, known))
 	}
 	for own, name := range f.Classes {
-		if f.classes[strings.ToLower(own)], ok = reading.ParseClass(name); !ok {
+		f.classes[strings.ToLower(own)], ok = reading.ParseClass(name)
+		if !ok {
 			return fmt.Errorf("--classes takes NAME=CLASS, and there is no class %q: %s", name, mistake.Name(name, known))
 		}
 	}
@@ -164,7 +166,8 @@ func (f *Format) newTable(path string, columns []string) (t *table, err error) {
 			wanted = nil
 		}
 		var twice bool
-		if t.at[which], twice = find(columns, wanted); twice {
+		t.at[which], twice = find(columns, wanted)
+		if twice {
 			err = cmp.Or(err, fmt.Errorf("two columns are called %q", columns[t.at[which]]))
 		}
 		if t.at[which] >= 0 {
@@ -182,7 +185,8 @@ func (f *Format) newTable(path string, columns []string) (t *table, err error) {
 			t.unused = append(t.unused, name)
 		}
 	}
-	if t.mpsPerUnit = MPSPerUnit[cmp.Or(f.SpeedUnit, speedUnitIn(t.names[speedField]), f.keyUnit)]; t.mpsPerUnit == 0 {
+	t.mpsPerUnit = MPSPerUnit[cmp.Or(f.SpeedUnit, speedUnitIn(t.names[speedField]), f.keyUnit)]
+	if t.mpsPerUnit == 0 {
 		err = cmp.Or(err, fmt.Errorf("the column %q does not say its unit: give --speed-unit mps, kmh, mph or knots", t.names[speedField]))
 	}
 	return t, err
@@ -192,7 +196,8 @@ func (f *Format) newTable(path string, columns []string) (t *table, err error) {
 func find(columns, names []string) (at int, twice bool) {
 	for _, name := range names {
 		for _, matches := range []func(string) bool{func(c string) bool { return c == name }, func(c string) bool { return fold(c) == fold(name) && fold(c) != "" }} {
-			if at = slices.IndexFunc(columns, matches); at >= 0 {
+			at = slices.IndexFunc(columns, matches)
+			if at >= 0 {
 				return at, slices.ContainsFunc(columns[at+1:], matches)
 			}
 		}

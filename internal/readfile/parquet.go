@@ -37,7 +37,8 @@ func (j *job) readParquet(path string, file io.ReaderAt, size int64) (err error)
 			continue
 		}
 		leaf, _ := f.Schema().Lookup(paths[at]...)
-		if converters[which] = columnConverterFor(leaf.Node.Type()); leaf.MaxRepetitionLevel > 0 {
+		converters[which] = columnConverterFor(leaf.Node.Type())
+		if leaf.MaxRepetitionLevel > 0 {
 			return fmt.Errorf("the column %q holds lists", names[at])
 		}
 	}

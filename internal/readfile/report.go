@@ -102,7 +102,8 @@ func (rs *reasons) of(column, problem string) *Reason {
 
 func (rs *reasons) add(column, problem string, quote func() Quote) {
 	r := rs.of(column, problem)
-	if r.Rows++; r.First == nil {
+	r.Rows++
+	if r.First == nil {
 		r.First = new(quote())
 	}
 }
@@ -110,7 +111,8 @@ func (rs *reasons) add(column, problem string, quote func() Quote) {
 func (rs *reasons) merge(others reasons) {
 	for _, other := range others {
 		r := rs.of(other.Column, other.Problem)
-		if r.Rows += other.Rows; r.First == nil || inOrder(other, *r) < 0 {
+		r.Rows += other.Rows
+		if r.First == nil || inOrder(other, *r) < 0 {
 			r.First = other.First
 		}
 	}

@@ -67,7 +67,8 @@ func (p *parser) parse() {
 	r.Time, r.OrTime, problem = p.time(p.cells[timeField], p.cells[dateField])
 	faulty, r.HasTime = timeField, problem == "" || r.OrTime != 0
 	lon, lat := number(lonField), number(latField)
-	if r.Position, r.HasPosition = grid.PointAt(lon, lat); !r.HasPosition && math.Abs(lon) > 180 {
+	r.Position, r.HasPosition = grid.PointAt(lon, lat)
+	if !r.HasPosition && math.Abs(lon) > 180 {
 		fault(lonField, "is not in degrees from -180 to 180")
 	} else if !r.HasPosition {
 		fault(latField, "is not in degrees from -90 to 90")
@@ -78,15 +79,20 @@ func (p *parser) parse() {
 		if !p.EmptySpeedIsZero {
 			fault(speedField, "is empty or -1: if that means a standstill, give --empty-speed-is-zero")
 		}
-	} else if r.Speed, ok = reading.SpeedOf(speed * p.mpsPerUnit); !ok {
-		fault(speedField, "is negative, or over 163.8 m/s")
+	} else {
+		r.Speed, ok = reading.SpeedOf(speed * p.mpsPerUnit)
+		if !ok {
+			fault(speedField, "is negative, or over 163.8 m/s")
+		}
 	}
-	if r.Vehicle, ok = p.cells[vehicleField].vehicle(); !ok {
+	r.Vehicle, ok = p.cells[vehicleField].vehicle()
+	if !ok {
 		fault(vehicleField, "is a float that has lost its last digits: write the ids as text or as integers")
 	} else if r.Vehicle == NoVehicle {
 		p.note(vehicleField, "is empty: such a row gets no heading, and may not be told from another at the same time and position")
 	}
-	if r.SendMS = r.Time; p.ForReplay {
+	r.SendMS = r.Time
+	if p.ForReplay {
 		r.Station = number(stationField)
 		if send := number(sendField); math.Abs(send) < longestMS {
 			r.SendMS = int64(math.Floor(send))
@@ -96,7 +102,8 @@ func (p *parser) parse() {
 	}
 	r.Attributes, r.Tag = reading.AttributesOf(p.heading(), p.classOf(&r)), p.tagOf()
 
-	if r.Unreadable = problem != ""; r.Unreadable {
+	r.Unreadable = problem != ""
+	if r.Unreadable {
 		p.counts.leftOut.add(p.names[faulty], problem, p.quote)
 	} else if exclude := p.job.sink.Exclude; exclude != nil {
 		p.rows = append(p.rows, r)

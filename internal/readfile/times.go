@@ -47,7 +47,8 @@ func (p *parser) time(c, date cell) (ms, orMS int64, problem string) {
 		c = cell{kind: text, text: c.String()}
 	}
 	if c.kind == text {
-		if c = p.timeOfText(c, date); c.kind == text {
+		c = p.timeOfText(c, date)
+		if c.kind == text {
 			return 0, 0, c.text
 		}
 	}
@@ -64,7 +65,8 @@ func (p *parser) time(c, date cell) (ms, orMS int64, problem string) {
 	if !(math.Abs(c.number) < longestMS) {
 		return 0, 0, "is out of range"
 	}
-	if ms = int64(math.Floor(c.number)); c.kind != local {
+	ms = int64(math.Floor(c.number))
+	if c.kind != local {
 		return ms, 0, ""
 	}
 	if p.Zone == nil {
@@ -177,7 +179,8 @@ func offsetIn(zone string) (minutes int64, ok bool) {
 	if mm != "" && ok {
 		minutes, ok = twoDigits(mm)
 	}
-	if ok = ok && hours < 24 && minutes < 60; zone[0] == '-' {
+	ok = ok && hours < 24 && minutes < 60
+	if zone[0] == '-' {
 		return -60*hours - minutes, ok
 	}
 	return 60*hours + minutes, ok

@@ -119,7 +119,8 @@ func (g *group) fetchChains(now node.Now) {
 			g.chainAt = now.Mono + pause
 		}
 	}
-	if g.asked++; g.chainAt == rounds.Never {
+	g.asked++
+	if g.chainAt == rounds.Never {
 		g.asked = 0
 	}
 }

@@ -119,13 +119,15 @@ func (g *group) finishEpochs() {
 	s := g.station
 	g.finishing = true
 	s.sync(func(_ node.Now, err error) {
-		if g.finishing = false; err != nil {
+		g.finishing = false
+		if err != nil {
 			return
 		}
 		finished := map[uint32]extent{}
 		for _, e := range g.row().Epochs {
 			reached, isNew := made[e.Number]
-			if finished[e.Number] = cmp.Or(reached, g.finished[e.Number]); isNew && (g.missed(&e) || g.joinedUnfinished(&e)) {
+			finished[e.Number] = cmp.Or(reached, g.finished[e.Number])
+			if isNew && (g.missed(&e) || g.joinedUnfinished(&e)) {
 				s.frames.CompareAgain(g.id, g.outlived(&e))
 				s.arrivals.CompareAgain(g.id, g.outlived(&e))
 			}

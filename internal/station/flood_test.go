@@ -65,7 +65,8 @@ func (s *jsonSender) post(count int, perByte time.Duration) {
 	}()
 	call := <-calls
 	s.work(perByte*time.Duration(int(body.Size())-body.Len()), func() {
-		if s.waiting = call != nil; s.waiting {
+		s.waiting = call != nil
+		if s.waiting {
 			s.to.Do(func(now node.Now) { call(now); s.called <- struct{}{} })
 		}
 	})

@@ -74,7 +74,8 @@ func TestFramesAreNotGivenUpWhileMembersThatDiedInTurnMayHaveThem(t *testing.T) 
 			}
 			var p poll
 			for range 180 {
-				if p = c.pollMembers(at); fate.want.deny == 0 && p.deny == 3 {
+				p = c.pollMembers(at)
+				if fate.want.deny == 0 && p.deny == 3 {
 					t.Fatalf("all members deny a frame that is on its way: %+v", p)
 				}
 			}

@@ -56,7 +56,8 @@ func (s *Station) wantedHearsay(e *epoch.Epoch) (wanted []claim) {
 		if own.Back(c.link, from).Second < from {
 			continue
 		}
-		if c.link = s.chains.Hearsay(e.ID, c.seat).Back(c.link, from); c.link.Second >= from {
+		c.link = s.chains.Hearsay(e.ID, c.seat).Back(c.link, from)
+		if c.link.Second >= from {
 			wanted = append(wanted, c)
 		}
 	}

@@ -98,7 +98,8 @@ func (j *judge) describe(at reading.Second) ownSecond {
 	j.passOverDoubt(&own)
 	notReached := p.isLong(j.now) && own.covered < times.Sealing()-pushedWithin
 	if own.givenUp.From != at && !j.indexPunctual(at) {
-		if own.covered = at - 1; p.punctual.tried.Has(at) {
+		own.covered = at - 1
+		if p.punctual.tried.Has(at) {
 			own.tried = ownership.Forever
 		} else {
 			own.tried = at - 1
@@ -178,7 +179,8 @@ func (j *judge) prepare(q *delayedBatch) (n needs) {
 			continue
 		}
 		own := j.second(q.Second() - reading.Second(age))
-		if n.nothing = n.nothing && own.status == ownership.BySecond && q.Delayed(); !own.judged {
+		n.nothing = n.nothing && own.status == ownership.BySecond && q.Delayed()
+		if !own.judged {
 			continue
 		}
 		n.past = n.past || q.passed && j.writer != nil && !j.mayLog(j.arrival.At-own.at)
@@ -186,7 +188,8 @@ func (j *judge) prepare(q *delayedBatch) (n needs) {
 			n.past, j.lacking = true, j.lacking || own.at < j.past.wantedFrom
 			j.past.wantedFrom = min(j.past.wantedFrom, own.at)
 		}
-		if n.search = n.search || own.spilled > q.searched; others.mayNeed(own) && j.past.delayed.has.Has(own.at) {
+		n.search = n.search || own.spilled > q.searched
+		if others.mayNeed(own) && j.past.delayed.has.Has(own.at) {
 			others.add(i, r, own)
 		}
 	}

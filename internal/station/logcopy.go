@@ -152,7 +152,8 @@ func (g *group) copyNext(now node.Now, e *epoch.Epoch, c *logCopy) {
 }
 
 func (g *group) askMember(now node.Now, c *logCopy, id city.StationID, m wire.Message) {
-	if c.retryAt = now.Mono + copyRetry; c.askedAt == 0 || c.asked != id {
+	c.retryAt = now.Mono + copyRetry
+	if c.askedAt == 0 || c.asked != id {
 		c.asked, c.askedAt = id, now.Mono
 	}
 	g.station.Env.Send(id.Name(), m)

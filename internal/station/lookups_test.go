@@ -196,7 +196,8 @@ func TestResendsThatKeepComingAreLookedUpOnAHalfIdleMachine(t *testing.T) {
 		for tick := range 320 {
 			r := c.newVehicle(0, c.Millis())
 			c.nodes[0].offer(r)
-			if resends = append(resends, r); tick >= 200 {
+			resends = append(resends, r)
+			if tick >= 200 {
 				c.nodes[3].Do(func(now node.Now) {
 					c.nodes[3].Offer(now, resends[tick-200:], func(statuses []reading.Status) {
 						refused += len(slices.DeleteFunc(slices.Clone(statuses), func(s reading.Status) bool { return s == reading.Saved }))

@@ -28,7 +28,8 @@ type naps struct {
 }
 
 func (s *Station) expectBatches(now node.Now) {
-	if s.naps.wanted = batchNap; s.schedule.ForwardAt == rounds.Never {
+	s.naps.wanted = batchNap
+	if s.schedule.ForwardAt == rounds.Never {
 		s.naps.wanted = s.schedule.CommitAt - now.Mono
 	}
 }
@@ -54,10 +55,12 @@ func (s *Station) nap(now node.Now) {
 	if until <= now.Mono {
 		until = now.Mono + n.wanted
 	}
-	if until = min(until, s.wakeAt, s.schedule.ClosingCommit()); until <= now.Mono || s.mustStayAwake(now) {
+	until = min(until, s.wakeAt, s.schedule.ClosingCommit())
+	if until <= now.Mono || s.mustStayAwake(now) {
 		until = 0
 	}
-	if n.wanted = 0; until != n.until && max(until, n.until) > now.Mono && s.Nap != nil {
+	n.wanted = 0
+	if until != n.until && max(until, n.until) > now.Mono && s.Nap != nil {
 		s.Nap(until)
 	}
 	n.until = until

@@ -52,7 +52,8 @@ func (w *writer) startObserving(now node.Now) {
 // takeUpNotes keeps those that an earlier writer has carried. It may have logged them too, which errs on the safe side.
 func (w *writer) takeUpNotes(carried observed.Notes) {
 	for _, n := range carried {
-		if n.Through = min(n.Through, w.seat.Mark()+observed.MaxAhead); n.From <= n.Through {
+		n.Through = min(n.Through, w.seat.Mark()+observed.MaxAhead)
+		if n.From <= n.Through {
 			w.notes = append(w.notes, heldNote{n, true})
 		}
 	}
@@ -203,7 +204,8 @@ func (w *writer) observe(now node.Now, through reading.Second) bool {
 		if second := w.second(n.From); second != nil && n.From > sealed && !second.Note(n.Note, w.appendForSeal) {
 			return false
 		}
-		if n.From++; n.From > n.Through {
+		n.From++
+		if n.From > n.Through {
 			w.notes = slices.Delete(w.notes, i, i+1)
 		}
 	}

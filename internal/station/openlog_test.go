@@ -61,7 +61,8 @@ func (s *surge) mustHaveSealed(least int) {
 				sealed += len(share.Speeds)
 			}
 		}
-		if total += saved; sealed != saved {
+		total += saved
+		if sealed != saved {
 			s.Fatalf("second %d has %d saved readings, and its frame %d", at-s.first, saved, sealed)
 		}
 	}

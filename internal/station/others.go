@@ -109,7 +109,8 @@ func (qs *questions) send() {
 		return
 	}
 	g, q, awaited := qs.group, qs.batch, len(qs.byOther)
-	if q.busy++; q.elsewhere == nil {
+	q.busy++
+	if q.elsewhere == nil {
 		q.elsewhere = slices.Repeat([]reading.Status{undecided}, q.Len())
 		if qs.arrival != nil {
 			q.askedFor = qs.arrival.At
@@ -124,7 +125,8 @@ func (qs *questions) send() {
 			for k, i := range asked.positions {
 				answers[i] = weightier(answers[i], statuses[k])
 			}
-			if awaited--; awaited == 0 {
+			awaited--
+			if awaited == 0 {
 				q.elsewhere = answers
 				g.noteAnswered(q)
 			}

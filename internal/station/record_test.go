@@ -96,7 +96,8 @@ func asTold(status reading.Status) reading.Status {
 func (n *testNode) isSkewed() bool { return n.Skew != 0 }
 
 func (c *cluster) note(r reading.Reading, status reading.Status) {
-	if c.told[asTold(status)]++; status.Plain() != reading.Saved && status != reading.Late {
+	c.told[asTold(status)]++
+	if status.Plain() != reading.Saved && status != reading.Late {
 		return
 	}
 	before := c.statuses[r]
@@ -366,7 +367,8 @@ func (c *cluster) slotsFor(at groupSecond, cell grid.Cell) reading.Slots {
 	var lent, own reading.Slots
 	for _, t := range c.frames[groupSecond{home, at.second}].Transfers {
 		if t.Cell == cell {
-			if lent |= t.Slots; t.To == at.group {
+			lent |= t.Slots
+			if t.To == at.group {
 				own |= t.Slots
 			}
 		}

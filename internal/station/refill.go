@@ -190,7 +190,8 @@ func (g *group) indexRead(now node.Now) bool {
 		}
 		p.unindexed = p.unindexed[1:]
 	}
-	if p.unindexed, g.recheck = nil, true; p.isLong(now) {
+	p.unindexed, g.recheck = nil, true
+	if p.isLong(now) {
 		p.restsUntil = now.Mono + min(now.Mono-p.periodBegan, time.Second)
 	}
 	g.refill(now)

@@ -171,7 +171,8 @@ func TestHistoryAndRepairTakeOnlyWhatLiveTrafficLeavesOfANarrowUplink(t *testing
 			began := c.Elapsed()
 			var took time.Duration
 			askAfter := func(through reading.Second) {
-				if next = through + 1; next > last {
+				next = through + 1
+				if next > last {
 					took = c.Elapsed() - began
 					return
 				}

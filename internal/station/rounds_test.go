@@ -211,7 +211,8 @@ func TestResendsCostAtMostOneMoreAcksMessageForEachSealedSecondOfAForward(t *tes
 		c.Run(sec)
 		forwards, acks := sent["*wire.Forward"], sent["*wire.Acks"]
 		most := inRounds + (1+c.lateRepeats)*(citySize-1) // the one is at the sweep
-		if total += forwards; forwards > most || withFresh != inRounds || acks < inRounds || acks > forwards+withResends {
+		total += forwards
+		if forwards > most || withFresh != inRounds || acks < inRounds || acks > forwards+withResends {
 			t.Errorf("seed %d: %d forwards, %d with fresh readings, %d with resends, and %d acks in two rounds and %d late repeats to %d peers",
 				seed, forwards, withFresh, withResends, acks, c.lateRepeats, citySize-1)
 		}
@@ -265,7 +266,8 @@ func TestASealThatFallsBehindCatchesUpWithoutWaitingForARound(t *testing.T) {
 func (c *cluster) countMessages() map[string]int {
 	counts, earlier := map[string]int{}, c.Tap
 	c.Tap = func(from, to string, m wire.Message) {
-		if counts[fmt.Sprintf("%T", m)]++; earlier != nil {
+		counts[fmt.Sprintf("%T", m)]++
+		if earlier != nil {
 			earlier(from, to, m)
 		}
 	}

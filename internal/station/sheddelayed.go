@@ -108,7 +108,8 @@ func (w *writer) logDelayedSheds(now node.Now) {
 	for _, at := range slices.Sorted(maps.Keys(moved)) {
 		w.second(at).Forgive(moved[at], w.append)
 	}
-	if w.sheds = nil; w.checks == 0 {
+	w.sheds = nil
+	if w.checks == 0 {
 		for at := arrival + 1; at <= min(arrival+1+lotsAhead, w.seat.Mark()); at++ {
 			if second := w.open[at]; second != nil {
 				w.checkLots(now, second)
@@ -137,12 +138,14 @@ func (w *writer) checkLots(now node.Now, second *ledger.Second) {
 			var forgiven []uint32
 			for i, status := range statuses {
 				if number := lotsOf[block][i]; status.Plain() == reading.Saved {
-					if unsaved[number]--; unsaved[number] == 0 {
+					unsaved[number]--
+					if unsaved[number] == 0 {
 						forgiven = append(forgiven, number)
 					}
 				}
 			}
-			if w.checks--; len(forgiven) > 0 && w.seat.writer == w && second.At > max(w.closed, w.speculated) {
+			w.checks--
+			if len(forgiven) > 0 && w.seat.writer == w && second.At > max(w.closed, w.speculated) {
 				second.Forgive(forgiven, w.append)
 			}
 		}

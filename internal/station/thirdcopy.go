@@ -40,7 +40,8 @@ func (g *group) forgetThirdCopies(horizon reading.Second) {
 	oldest, _ := g.ledger.Period(horizon)
 	bytes := 0
 	for _, at := range slices.Backward(slices.Sorted(maps.Keys(g.thirdCopies))) {
-		if bytes += g.thirdCopies[at].bytes; at < oldest || bytes > maxThirdCopyBytes {
+		bytes += g.thirdCopies[at].bytes
+		if at < oldest || bytes > maxThirdCopyBytes {
 			delete(g.thirdCopies, at)
 		}
 	}
@@ -49,7 +50,8 @@ func (g *group) forgetThirdCopies(horizon reading.Second) {
 // thirdCopyOf returns the epoch of a second whose entries the station was sent, and its digest. It reports false if it lacks either.
 func (g *group) thirdCopyOf(at reading.Second) (e *epoch.Epoch, digest epoch.Hash, ok bool) {
 	if c, has := g.thirdCopies[at]; has {
-		if e = g.station.epoch(c.epoch); e != nil {
+		e = g.station.epoch(c.epoch)
+		if e != nil {
 			digest, ok = g.station.digestOf(e, at)
 		}
 	}

@@ -269,7 +269,8 @@ func (w *writer) commit(now node.Now) {
 			queue, queued = append(queue, b...), append(queued, q)
 		}
 	}
-	if w.queue, w.queued = queue, queued; blocked && len(queued) > 0 {
+	w.queue, w.queued = queue, queued
+	if blocked && len(queued) > 0 {
 		w.blockedAt = cmp.Or(w.blockedAt, now.Mono)
 		w.extraCommitAt = now.Mono + rounds.ExtraCommitWait
 	}
@@ -347,7 +348,8 @@ func (w *writer) advance(now node.Now) time.Duration {
 	wake := rounds.Never
 	w.tellLast()
 	if times := w.station.schedule; w.seat.Epoch().LateS > 0 && w.closed < times.Sealing() {
-		if wake = times.LastCommit(); now.Mono >= wake {
+		wake = times.LastCommit()
+		if now.Mono >= wake {
 			wake = rounds.Never
 			w.closeEarly(now)
 		}
@@ -411,7 +413,8 @@ func (w *writer) follow(now node.Now) bool {
 		w.pendingBytes -= ack.bytes
 		s.suppliers.noteDurable(ack.sentAt)
 	}
-	if w.pending = slices.Delete(w.pending, 0, done); done > 0 && w.group.waitingBytes >= w.fullCommit {
+	w.pending = slices.Delete(w.pending, 0, done)
+	if done > 0 && w.group.waitingBytes >= w.fullCommit {
 		w.group.unprepared = true
 	}
 	w.offerLoans(now)
@@ -433,7 +436,8 @@ func (w *writer) noteCommit(took time.Duration) {
 		inTime := int(int64(w.pendingBytes) * int64(fullCommitTime) / int64(max(took, time.Millisecond)))
 		w.fullCommit = min(max(minFullCommit, (w.fullCommit+inTime)/2), maxFullCommit)
 	}
-	if w.slowCommits++; !large || took < slowCommit {
+	w.slowCommits++
+	if !large || took < slowCommit {
 		w.slowCommits = 0
 	} else {
 		w.fullCommit = minFullCommit // There may soon be no room for more.

@@ -159,7 +159,8 @@ func (n *Network) fit(c Corridor, spots []spot, directed bool) Corridor {
 	}
 	for _, c.WidthM = range slices.Backward(slices.Compact(slices.Sorted(slices.Values(room)))) {
 		var length float64
-		if c.Parts, length = partsWithRoom(spots, room, c.WidthM); length >= (1-spareLength)*apart {
+		c.Parts, length = partsWithRoom(spots, room, c.WidthM)
+		if length >= (1-spareLength)*apart {
 			break
 		}
 	}

@@ -164,7 +164,8 @@ func (l Line) Legs(metres float64) (legs []Line) {
 		} else if retraced == 0 {
 			turned = i
 		}
-		if retraced += Distance(l[i], l[i+1]) * near / all; retraced > metres {
+		retraced += Distance(l[i], l[i+1]) * near / all
+		if retraced > metres {
 			legs, first, retraced = append(legs, l[first:turned+1]), turned, 0
 		}
 	}

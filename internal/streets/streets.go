@@ -132,7 +132,8 @@ func (m *Map) Find(box grid.Box, terms search.Terms, limit int) api.Streets {
 	found := api.Streets{Type: "FeatureCollection", Credit: m.credit, Features: []api.Street{}}
 	for i := range m.streets {
 		if m.bounds[i].Overlaps(box) && terms.Match(m.names[i]) {
-			if found.Total++; found.Total <= limit {
+			found.Total++
+			if found.Total <= limit {
 				found.Features = append(found.Features, m.streets[i])
 			}
 		}

@@ -54,7 +54,8 @@ func (s *Settler) Decide(now time.Duration, present reading.Second, id city.Stat
 	past := *before
 	past.Logs = slices.Clone(past.Logs)
 	if past.End == 0 {
-		if past.End = s.end(now, present, id, &past); past.End != 0 {
+		past.End = s.end(now, present, id, &past)
+		if past.End != 0 {
 			newest := &past.Logs[len(past.Logs)-1]
 			newest.End, newest.Handover = past.End, past.End
 			row.Epochs = []epoch.Epoch{{ID: epoch.ID{Group: id}, First: past.End, Closed: true}}
@@ -87,7 +88,8 @@ func (s *Settler) end(now time.Duration, present reading.Second, id city.Station
 	hear := func(id city.StationID, past *view.Inherited) (borrowers []city.StationID) {
 		for _, log := range past.Logs {
 			e := s.evidenceOn(id, past, log)
-			if borrowers = union(borrowers, e.borrowers); log.End == 0 {
+			borrowers = union(borrowers, e.borrowers)
+			if log.End == 0 {
 				end, stopped, whole = max(end, e.used+1), stopped && e.stopped(), whole && e.whole()
 			}
 			end = max(end, log.End, log.Handover)
@@ -163,7 +165,8 @@ func (s *Settler) Describe(id city.StationID) string {
 func (s *Settler) Count() (inDoubt, lost int) {
 	for id := range s.view.Groups {
 		if doubted, isLost, _ := s.doubts(id); doubted {
-			if inDoubt++; isLost {
+			inDoubt++
+			if isLost {
 				lost++
 			}
 		}

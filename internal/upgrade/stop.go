@@ -16,7 +16,8 @@ import (
 // If other logs leave that in doubt, it is the end that the logs have, and silent are the stations that could tell.
 func (s *Settler) stoppedFrom(id city.StationID, past *view.Inherited) (from reading.Second, silent []city.StationID) {
 	hear := func(e evidence) {
-		if from, silent = max(from, e.used+1), union(silent, e.silent); !e.whole() {
+		from, silent = max(from, e.used+1), union(silent, e.silent)
+		if !e.whole() {
 			from = past.End
 		}
 	}
@@ -85,7 +86,8 @@ func (s *Settler) Stop() (stop reading.Second, known bool) {
 		if g.Inherited == nil {
 			continue
 		}
-		if inheriting++; g.Inherited.End == 0 {
+		inheriting++
+		if g.Inherited.End == 0 {
 			continue
 		}
 		known = true

@@ -48,7 +48,8 @@ func (r *Report) meter(ctx context.Context, c *cluster, start reading.Second) {
 		if second > 0 {
 			r.Series.Cores = append(r.Series.Cores, rounded(now["total"]-last["total"]))
 		}
-		if last = now; second == r.Options.WarmUp {
+		last = now
+		if second == r.Options.WarmUp {
 			warm, compiled = now, c.byRole(compilerSeconds)["total"]
 		}
 	}

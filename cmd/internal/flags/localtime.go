@@ -15,7 +15,8 @@ type LocalTime struct{ text string }
 
 // UnmarshalText parses a LocalTime from the command line.
 func (t *LocalTime) UnmarshalText(text []byte) error {
-	if t.text = string(text); t.In(time.UTC).IsZero() {
+	t.text = string(text)
+	if t.In(time.UTC).IsZero() {
 		return fmt.Errorf("%q is not a time: say 2027-03-01, 2027-03-01T07:30, 07:30 for today, 2h for so long ago, or 7d for the midnight seven days ago", text)
 	}
 	return nil

@@ -20,7 +20,8 @@ func TestTheNewestEntriesAreKeptWithoutGapsUnderEachLeader(t *testing.T) {
 			log.Add(api.AuditEntry{Subjects: subjects, Detail: "\xff"})
 			log.MarkStored(math.MaxInt64)
 			for _, row := range log.Flush() {
-				if store[row.Key] = row.Value; len(row.Value) == 0 {
+				store[row.Key] = row.Value
+				if len(row.Value) == 0 {
 					delete(store, row.Key)
 				}
 			}

@@ -62,7 +62,8 @@ func add(sums *map[string]int, author string, bytes int) {
 	if *sums == nil {
 		*sums = map[string]int{}
 	}
-	if (*sums)[author] += bytes; (*sums)[author] == 0 {
+	(*sums)[author] += bytes
+	if (*sums)[author] == 0 {
 		delete(*sums, author)
 	}
 }

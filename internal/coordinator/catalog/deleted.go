@@ -43,7 +43,8 @@ func (c *Catalog) MigrateDeleted(b *state.Batch, millis int64) bool {
 	for _, key := range keys {
 		state.Drop(&b.Records, key)
 	}
-	if c.migrated = len(keys) == 0; !c.migrated {
+	c.migrated = len(keys) == 0
+	if !c.migrated {
 		c.nextKey(b, millis)
 	}
 	return !c.migrated

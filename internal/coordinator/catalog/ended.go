@@ -50,7 +50,8 @@ func (l *endedLog) note(b *state.Batch, q, next *view.Query, millis int64) {
 func (l *endedLog) dropOldest(b *state.Batch) {
 	queries, bytes := l.queries, l.bytes
 	for _, r := range l.records {
-		if queries, bytes = queries-r.queries, bytes-r.bytes; queries < maxEnded && bytes < maxEndedBytes {
+		queries, bytes = queries-r.queries, bytes-r.bytes
+		if queries < maxEnded && bytes < maxEndedBytes {
 			return
 		}
 		state.Drop(&b.Records, r.key)

@@ -48,7 +48,8 @@ func (c *Catalog) RedateQueries(now node.Now, b *state.Batch) {
 			continue
 		}
 		q := *b.Queries.Get(id)
-		if bytes += control.Size(&q); bytes > max(redatedBytes, c.maxRowBytes) {
+		bytes += control.Size(&q)
+		if bytes > max(redatedBytes, c.maxRowBytes) {
 			c.redateAt = now.Mono
 			return
 		}

@@ -140,7 +140,8 @@ func (k *roomKeeper) refusalByPair(now node.Now, t *view.Territory, q *view.Quer
 	}
 	for _, room := range reports {
 		room.Memory = memory
-		if refusal = k.refusalBy(now, &room, q); refusal == nil {
+		refusal = k.refusalBy(now, &room, q)
+		if refusal == nil {
 			break
 		}
 	}

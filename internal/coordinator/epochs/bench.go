@@ -53,7 +53,8 @@ func (m *Manager) judgeDisks(now node.Now) {
 	for id, s := range m.stations {
 		b := &s.bench
 		b.slowDisk = s.SyncMS > slowSyncMS+slowFactor*times[(len(times)-1)/2]
-		if b.slowFor++; !b.slowDisk || !slices.ContainsFunc(s.Reports, inPair) {
+		b.slowFor++
+		if !b.slowDisk || !slices.ContainsFunc(s.Reports, inPair) {
 			b.slowFor = 0
 		}
 		if b.slowFor >= slowTicks {

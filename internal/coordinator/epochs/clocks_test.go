@@ -90,7 +90,8 @@ func TestSavingGoesOnAfterAllStationsHaveRestartedWithClocksThatWereAhead(t *tes
 	c := newCluster(t, 3)
 	c.mustSaveAfterALeap(func(skew time.Duration) {
 		for _, st := range c.stations {
-			if st.Skew = skew; skew != 0 {
+			st.Skew = skew
+			if skew != 0 {
 				powerOff(st)
 				st.start()
 			}

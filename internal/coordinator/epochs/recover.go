@@ -111,10 +111,12 @@ func (g *group) judge(e, previous *epoch.Epoch, elapsed time.Duration) {
 	if c.fresh == 0 { // Silence is no sign of a stall. It may be the leader that is cut off.
 		elapsed = 0
 	}
-	if w.stalledFor += elapsed; progressed || waitsItsTurn || c.heard == 0 {
+	w.stalledFor += elapsed
+	if progressed || waitsItsTurn || c.heard == 0 {
 		w.stalledFor = 0
 	}
-	if w.endingFor += elapsed; !e.Ending || e.End != 0 || !c.pairRuns {
+	w.endingFor += elapsed
+	if !e.Ending || e.End != 0 || !c.pairRuns {
 		w.endingFor = 0
 	}
 	switch {
@@ -221,7 +223,8 @@ func (g *group) closeFenced() {
 		g.disbelieveBanned(e)
 		changed, wait := e.Close(append(g.givenUp(e), g.replies...), len(awaited) == 0, g.millis(g.now))
 		g.maskIfDisproved(e, e.Durable) // A merger may have spoken while the log was being copied.
-		if g.changed, w.wait = g.changed || changed, wait; !e.Fenced {
+		g.changed, w.wait = g.changed || changed, wait
+		if !e.Fenced {
 			g.noteResumed(e)
 			continue
 		}

@@ -167,7 +167,8 @@ func (w impatientWriter) Write(b []byte) (n int, err error) {
 	for piece := range slices.Chunk(b, 64<<10) {
 		http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(stallLimit))
 		written, err := w.ResponseWriter.Write(piece)
-		if n += written; err != nil {
+		n += written
+		if err != nil {
 			return n, err
 		}
 	}

@@ -42,7 +42,8 @@ func (e *Embedded) watchPaths(term *Term) {
 	for failed := time.Duration(0); failed <= stallLimit; {
 		limit := max(e.config.Election, time.Second)
 		try, cancel := context.WithTimeout(term.ctx, limit)
-		if failed += limit; e.echoesFromMajority(try) {
+		failed += limit
+		if e.echoesFromMajority(try) {
 			failed = 0
 		}
 		<-try.Done()

@@ -44,7 +44,8 @@ func (r *Registry) StationsKeepTime(now node.Now) bool {
 	alive := 0
 	for _, m := range r.ByID {
 		if m.Alive(now) {
-			if alive++; alive == 3 {
+			alive++
+			if alive == 3 {
 				return true
 			}
 		}
@@ -76,7 +77,8 @@ func (r *Registry) mayBeOutvoted(now node.Now, millis int64) bool {
 			alive++
 		}
 		if m.says(now, millis) {
-			if agreed++; m.Role == view.Station {
+			agreed++
+			if m.Role == view.Station {
 				stations++
 			}
 		}
@@ -96,7 +98,8 @@ func (r *Registry) keepTo(now node.Now, millis int64) bool {
 	agreed, steady := 0, 0
 	for _, m := range r.ByID {
 		if m.says(now, millis) {
-			if agreed++; m.LastSeen-m.steadySince >= steadyAfter {
+			agreed++
+			if m.LastSeen-m.steadySince >= steadyAfter {
 				steady++
 			}
 		}

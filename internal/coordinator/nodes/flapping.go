@@ -39,7 +39,8 @@ func (r *Registry) trackFlaps(now node.Now, elapsed time.Duration) {
 		switch {
 		case r.ByID[m.Station] != m || !m.reported:
 		case m.Alive(now):
-			if f.counted, f.heardFor = 0, f.heardFor+elapsed; f.heardFor >= r.quietSpan() {
+			f.counted, f.heardFor = 0, f.heardFor+elapsed
+			if f.heardFor >= r.quietSpan() {
 				*f = flaps{}
 			}
 		case r.MostAlive: // Otherwise the fault is more likely at the centre.

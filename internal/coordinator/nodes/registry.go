@@ -199,7 +199,8 @@ func (r *Registry) Health(now node.Now, m *Member) plan.Health {
 func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 	m.Leap = r.falseLeap(now, m, h)
 	r.MarkAlive(now, m, h.Clock-m.Leap)
-	if m.GrantedOffset = 0; h.Granted != 0 {
+	m.GrantedOffset = 0
+	if h.Granted != 0 {
 		m.GrantedOffset = h.Granted - now.Mono.Milliseconds()
 	}
 	m.CoordinatorMemory = h.CoordinatorMemory

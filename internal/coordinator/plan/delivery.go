@@ -66,7 +66,8 @@ func (p *Planner) withinSettings(d view.Delivery) view.Delivery {
 		d.Form, d.Smallest, d.ErrorBudget, d.Reason = *forced, *forced, d.MaxErrorBudget, "the coordinators' --form says so"
 	}
 	d.ErrorBudget = min(d.ErrorBudget, d.MaxErrorBudget)
-	if d.Form = min(d.Form, d.Smallest); d.Form != view.Panes {
+	d.Form = min(d.Form, d.Smallest)
+	if d.Form != view.Panes {
 		d.ErrorBudget = 0
 	}
 	if d.Form == view.Plain {

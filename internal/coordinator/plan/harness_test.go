@@ -132,7 +132,8 @@ func (f *simCluster) demand() demand {
 		home.received = home.received + rate - baseRate
 		home.owned -= baseRate
 		for id, slots := range f.owners(cell) {
-			if d.work[id].owned += rate * slots.Fraction(); &d.work[id] != home {
+			d.work[id].owned += rate * slots.Fraction()
+			if &d.work[id] != home {
 				home.forwarded += rate * slots.Fraction()
 			}
 			if d.cells[id] == nil {
@@ -158,7 +159,8 @@ func uplinkBytes(w work) float64 { return 2000 + 18*w.forwarded + 35*w.owned }
 // utilization is the largest part of a limit that any station now needs.
 func (f *simCluster) utilization() (worst float64) {
 	for id, w := range f.history[len(f.history)-1].work {
-		if worst = max(worst, cores(w)/f.cpuLimit[id]); f.uplinkLimit[id] > 0 {
+		worst = max(worst, cores(w)/f.cpuLimit[id])
+		if f.uplinkLimit[id] > 0 {
 			worst = max(worst, uplinkBytes(w)/f.uplinkLimit[id])
 		}
 	}

@@ -132,7 +132,8 @@ func TestADestinationThatSurgesOrDiesLosesItsSlots(t *testing.T) {
 		for f.transferredIn()[destination] == 0 {
 			destination++
 		}
-		if f.dead[destination] = event == "dies"; event == "surges" {
+		f.dead[destination] = event == "dies"
+		if event == "surges" {
 			f.surge(destination)
 		}
 		if f.run(12 * time.Second); f.transferredIn()[destination] > 0 || f.utilization() > highMark+0.05 {

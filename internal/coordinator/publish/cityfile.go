@@ -14,7 +14,8 @@ const referFor = 3500 * time.Millisecond
 // referToMerger tells a station which merger to ask for a large city file. It reports whether the station may yet get it that way.
 func (p *Publisher) referToMerger(now node.Now, m *recipient) (referred bool) {
 	d := &m.delivery
-	if d.referredAt = cmp.Or(d.referredAt, now.Mono); len(p.partial.cluster) < largeBytes || now.Mono-d.referredAt > referFor {
+	d.referredAt = cmp.Or(d.referredAt, now.Mono)
+	if len(p.partial.cluster) < largeBytes || now.Mono-d.referredAt > referFor {
 		return false
 	}
 	mergers := p.partial.interests.vertex(m.Station).mergers

@@ -24,7 +24,8 @@ func (p *Publisher) sendQueries(now node.Now, m *recipient, a state.Audience, u 
 	}
 	selection := querylog.Selection{AsOf: u.revision, Began: staged.Began}
 	if a == state.Mergers {
-		if selection.Area = new(p.areas.reachOf(m.Name)); staged.Since == 0 && p.areas.preparing() {
+		selection.Area = new(p.areas.reachOf(m.Name))
+		if staged.Since == 0 && p.areas.preparing() {
 			return false // or every merger would be sent every query
 		}
 	}

@@ -137,7 +137,8 @@ func (x *interests) update(m *recipient, since int64) *view.Update {
 	}
 	for station, concerns := range x.scopes[stationScope].all {
 		if station.node > 0 && max(concerns, station.node) > since {
-			if u.Nodes.Encoded = append(u.Nodes.Encoded, encoded(&station.nodeRow, v.Nodes, station.name)...); station.nodeRow == nil {
+			u.Nodes.Encoded = append(u.Nodes.Encoded, encoded(&station.nodeRow, v.Nodes, station.name)...)
+			if station.nodeRow == nil {
 				u.Nodes.Drop = append(u.Nodes.Drop, station.name)
 			}
 		}

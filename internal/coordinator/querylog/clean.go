@@ -62,7 +62,8 @@ func (l *Log) planPurge() {
 	}
 	excess := l.tombstones - kept
 	for p := range l.liveTombstones {
-		if l.purging, excess = p.entry().revision, excess-1; excess == 0 {
+		l.purging, excess = p.entry().revision, excess-1
+		if excess == 0 {
 			return
 		}
 	}
@@ -93,7 +94,8 @@ func (l *Log) moveHorizon(to int64) {
 
 func (l *Log) expire(tombstone place, id string) {
 	tombstone.segment.kill(tombstone.entry(), l.horizon)
-	if l.tombstones--; l.newest[id] == tombstone {
+	l.tombstones--
+	if l.newest[id] == tombstone {
 		delete(l.newest, id)
 	}
 }
@@ -102,7 +104,8 @@ func (l *Log) expire(tombstone place, id string) {
 func (r *rewrite) rows() (rows []etcd.Row) {
 	var live []Change
 	for _, s := range r.old {
-		if rows = append(rows, etcd.Row{Key: s.key()}); s.liveBytes == 0 {
+		rows = append(rows, etcd.Row{Key: s.key()})
+		if s.liveBytes == 0 {
 			continue
 		}
 		for i, q := range must(s.page.Unpack()) {

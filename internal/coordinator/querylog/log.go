@@ -123,8 +123,11 @@ func (l *Log) append(s *segment) {
 		l.newest[q.id], l.last = p, e.revision
 		if !e.tombstone {
 			l.count(q, 1)
-		} else if l.tombstones++; e.revision <= l.horizon {
-			l.expire(p, q.id)
+		} else {
+			l.tombstones++
+			if e.revision <= l.horizon {
+				l.expire(p, q.id)
+			}
 		}
 	}
 	s.summaries = nil
@@ -133,7 +136,8 @@ func (l *Log) append(s *segment) {
 // count adds a query to the totals once, or takes it out with -1.
 func (l *Log) count(q summary, times int) {
 	l.usage.add(q, times)
-	if l.costs[q.owner] += times * q.cost; l.costs[q.owner] == 0 {
+	l.costs[q.owner] += times * q.cost
+	if l.costs[q.owner] == 0 {
 		delete(l.costs, q.owner)
 	}
 	if q.onNetwork && times < 0 {

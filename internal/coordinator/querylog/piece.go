@@ -63,7 +63,8 @@ func (l *Log) Piece(sel Selection, after int64) (pages []querypack.Page, through
 			}
 			records = records[:0]
 		}
-		if entries += len(s.entries); entries >= pieceEntries || bytes >= pieceBytes {
+		entries += len(s.entries)
+		if entries >= pieceEntries || bytes >= pieceBytes {
 			through = min(through, s.entries[len(s.entries)-1].revision)
 		}
 	}

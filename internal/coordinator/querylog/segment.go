@@ -123,7 +123,8 @@ func packAfter(others []*segment, changes []Change) (segments []*segment) {
 	for ; len(changes) > 0; number++ {
 		n := 1
 		for size := control.Size(changes[0].Query); n < len(changes); n++ {
-			if size += control.Size(changes[n].Query); size > segmentBytes && changes[n].Query.ID != changes[n-1].Query.ID {
+			size += control.Size(changes[n].Query)
+			if size > segmentBytes && changes[n].Query.ID != changes[n-1].Query.ID {
 				break
 			}
 		}

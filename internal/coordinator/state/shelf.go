@@ -41,7 +41,8 @@ func (s *State) unshelve(found *loaded) {
 		if s.shelves[e.Group] == nil {
 			s.shelves[e.Group] = shelf{}
 		}
-		if s.shelves[e.Group][e.Number] = counts; counts {
+		s.shelves[e.Group][e.Number] = counts
+		if counts {
 			counted[e.Group] = append(counted[e.Group], e)
 		}
 	}
@@ -65,8 +66,11 @@ func (b *Batch) groupRows(key string, value any) (rows []etcd.Row) {
 			at, known := slices.BinarySearchFunc(committed, e.Number, byNumber)
 			if i == 0 || i == len(all)-1 || !e.Closed || e.Group != id || !known || !reflect.DeepEqual(e, &committed[at]) {
 				g.Epochs = append(g.Epochs, *e)
-			} else if after[e.Number] = true; !before[e.Number] {
-				rows = append(rows, encodeRow(epochKey(id, e.Number), b.Revision, e))
+			} else {
+				after[e.Number] = true
+				if !before[e.Number] {
+					rows = append(rows, encodeRow(epochKey(id, e.Number), b.Revision, e))
+				}
 			}
 		}
 		value = g

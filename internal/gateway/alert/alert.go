@@ -151,7 +151,8 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 	outcome, value := r.Evaluate(a)
 	settled := s.settle(outcome == Unsettled, a.EndMS, r.window.Flow)
 	_, below := r.limit()
-	switch s.Mixed, s.reason = mixed, byTraffic; {
+	s.Mixed, s.reason = mixed, byTraffic
+	switch {
 	case mixed:
 		outcome, s.Speed, s.reason = Missing, Episode{}, roadMixed // what fired may have been the other road's
 	case outcome == Breach && s.Speed.Firing && !a.InDoubt() && r.window.Passing >= answer.LeastOthers && r.isOneVehicles(a):

@@ -29,7 +29,8 @@ func (r *Rule) Judge(s State, p gateway.Place, a *api.Answer, flow answer.Flow) 
 		return s // These windows may not be due yet. Absent and Drop deal with a query that has left.
 	}
 	// A rule's times are on the cluster's clock, so a window that waits for late readings counts as ending that much later.
-	if a.EndMS += q.Delay.Millis(); a.Status == api.Gap {
+	a.EndMS += q.Delay.Millis()
+	if a.Status == api.Gap {
 		a.FirstEndMS += q.Delay.Millis()
 	}
 	if a.EndMS <= s.EndMS || q.FirstKey() < s.FirstKey {
@@ -96,7 +97,8 @@ func (s State) WithData(q *gateway.Query, endMS int64) State {
 // Absent returns the state at a time when the rule's query does not exist. Data is missing from when its next
 // window was due.
 func (r *Rule) Absent(s State, nowMS int64) State {
-	if s.Last = Missing; nowMS < s.DueMS {
+	s.Last = Missing
+	if nowMS < s.DueMS {
 		return s
 	}
 	return r.Step(s, &api.Answer{Status: api.Gap, FirstEndMS: s.DueMS, EndMS: nowMS}, false)

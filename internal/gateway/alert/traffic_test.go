@@ -72,7 +72,8 @@ func (at traffic) firesOn(q *gateway.Query, rule Rule, holdS, seconds int) int {
 	rule.HoldS = holdS
 	for end := 1; end <= seconds; end++ {
 		a, flow := at.answer(q, end)
-		if s = rule.Judge(s, gateway.Place{Query: q}, a, flow); s.Speed.Firing {
+		s = rule.Judge(s, gateway.Place{Query: q}, a, flow)
+		if s.Speed.Firing {
 			return end
 		}
 	}
@@ -313,7 +314,8 @@ func TestAJamInAFeedThatIsAlwaysLateFiresAfterItsHoldTime(t *testing.T) {
 	rule, q, s := anyJam, roadWithLimit("q", 8.33), State{}
 	q.Window, rule.HoldS = 60, 30
 	for end := int64(1); end <= 31; end++ {
-		if s = rule.Judge(s, gateway.Place{Query: q}, dense(medianAt(end, 1)), answer.Flow{After: 20}); s.Speed.Firing != (end == 31) {
+		s = rule.Judge(s, gateway.Place{Query: q}, dense(medianAt(end, 1)), answer.Flow{After: 20})
+		if s.Speed.Firing != (end == 31) {
 			t.Errorf("at %d s: %+v", end, s.Speed)
 		}
 	}

@@ -62,7 +62,8 @@ func (c *csvWriter) write(r *cells) error {
 		lines = append(lines, ',')
 	}
 	lines[len(lines)-1] = '\n'
-	if c.lines = lines; len(lines) < 64<<10 {
+	c.lines = lines
+	if len(lines) < 64<<10 {
 		return nil
 	}
 	return c.flush()

@@ -64,7 +64,8 @@ func (p *parquetWriter) remember(column int, c cell) {
 	var v parquet.Value
 	defined := 0
 	if c.present {
-		if v = p.value(&c, kinds[column]); optional[column] {
+		v = p.value(&c, kinds[column])
+		if optional[column] {
 			defined = 1
 		}
 	}
@@ -109,7 +110,8 @@ func (p *parquetWriter) flush() error {
 		}
 		p.batch[i] = p.batch[i][:0]
 	}
-	if p.texts = p.texts[:0]; p.grouped < rowGroup {
+	p.texts = p.texts[:0]
+	if p.grouped < rowGroup {
 		return nil
 	}
 	p.grouped = 0

@@ -105,7 +105,8 @@ func readProgress(log *os.File) (Progress, error) {
 		if p.FirstEndMS == 0 || end < p.FirstEndMS {
 			p.FirstEndMS = end
 		}
-		if last = tails[query]; last == nil {
+		last = tails[query]
+		if last == nil {
 			last = &tail{query: strings.Clone(query)}
 			tails[last.query] = last
 		}
@@ -116,7 +117,8 @@ func readProgress(log *os.File) (Progress, error) {
 			}
 			last.endMS, last.rows, p.LastEndMS[last.query] = end, 0, end
 		}
-		if last.ok = r[statusAt].text == api.OK; last.ok {
+		last.ok = r[statusAt].text == api.OK
+		if last.ok {
 			last.rows++
 		}
 		return nil

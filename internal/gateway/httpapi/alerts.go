@@ -104,7 +104,8 @@ func (h *alertHandlers) checkMatches(ctx context.Context, id string, r *api.Rule
 	principal.RunExpensive(func() {
 		for _, a := range others {
 			_, n := matching(&a.Rule)
-			if all += n; a.Owner == principal.Name {
+			all += n
+			if a.Owner == principal.Name {
 				own += n
 			}
 		}
@@ -190,7 +191,8 @@ func checkRoom(principal *access.Principal, r *api.Rule, exists bool, all, own r
 // redact hides a webhook from all but its owner and administrators: its URL is often a secret.
 func redact(ctx context.Context, a api.Alert) api.Alert {
 	if a.Webhook != "" && !access.PrincipalOf(ctx).Owns(a.Owner) {
-		if a.Webhook = api.Hidden; a.DeliveryError != "" {
+		a.Webhook = api.Hidden
+		if a.DeliveryError != "" {
 			a.DeliveryError = api.Hidden
 		}
 	}
@@ -300,7 +302,8 @@ func (h *alertHandlers) deleteRule(ctx context.Context, in *Named) (*struct{}, e
 		return nil, err
 	}
 	var rule alert.Rule
-	if _ = json.Unmarshal(record, &rule); !access.PrincipalOf(ctx).Owns(rule.Owner) {
+	_ = json.Unmarshal(record, &rule)
+	if !access.PrincipalOf(ctx).Owns(rule.Owner) {
 		return nil, notOwner(in.ID)
 	}
 	// After a conflict, another has either replaced the rule, or made a new one after a first try had deleted it. Only the user can say.

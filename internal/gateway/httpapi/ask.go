@@ -235,7 +235,8 @@ func (h *questionHandlers) compileWindow(ctx context.Context, question api.Quest
 	}
 	q.Delay = c.Schedule.RecentEnd(q.FirstEnd, millis) - q.FirstEnd
 	present := reading.SecondOf(millis)
-	switch retained = question.EndMS == 0 && window <= c.RetentionS || q.FirstEnd-reading.Second(q.Window) >= c.Schedule.Retained(present); {
+	retained = question.EndMS == 0 && window <= c.RetentionS || q.FirstEnd-reading.Second(q.Window) >= c.Schedule.Retained(present)
+	switch {
 	case q.FirstEnd > present+2:
 		err = invalid("body.end_ms", "%d is in the future; the cluster's time is %d", question.EndMS, millis)
 	case !retained && !archived:

@@ -46,10 +46,12 @@ func (h *auditHandlers) read(ctx context.Context, in *auditSearch) (*reply[api.A
 		}
 		for _, e := range entries {
 			matches := in.matches(&e)
-			if in.After = max(in.After, e.Number); !matches {
+			in.After = max(in.After, e.Number)
+			if !matches {
 				continue
 			}
-			if page.More = len(page.Entries) == in.Limit || subjects >= mostSubjects; page.More {
+			page.More = len(page.Entries) == in.Limit || subjects >= mostSubjects
+			if page.More {
 				return &reply[api.AuditPage]{page}, nil
 			}
 			if in.Subject != "" {

@@ -33,7 +33,8 @@ const valueBytes = 300
 // limitValues refuses the body as too large once it has more values than could be decoded in some memory.
 // One that is not checked against the schema is decoded straight into its type, where only objects are large, and nulls in their place.
 func (b *bodyInTurn) limitValues(memory int, checked bool) {
-	if b.marks, b.mostValues = "{", memory/valueBytes; checked {
+	b.marks, b.mostValues = "{", memory/valueBytes
+	if checked {
 		b.marks = "{[,"
 	}
 }
@@ -72,7 +73,8 @@ func (b *bodyInTurn) Read(to []byte) (int, error) {
 	if b.mostValues > 0 && b.values > b.mostValues {
 		return 0, &http.MaxBytesError{Limit: int64(b.read)}
 	}
-	if b.read += n; err != nil && (b.read > small || b.values > few) && !b.hasTurn {
+	b.read += n
+	if err != nil && (b.read > small || b.values > few) && !b.hasTurn {
 		b.principal.Decoding.Lock()
 		b.turn.Lock()
 		b.hasTurn = true
@@ -85,8 +87,11 @@ func (b *bodyInTurn) countNulls(text []byte) {
 	for _, c := range text {
 		if c != null[b.ofNull] {
 			b.ofNull = 0
-		} else if b.ofNull++; b.ofNull == len(null) {
-			b.values, b.ofNull = b.values+1, 0
+		} else {
+			b.ofNull++
+			if b.ofNull == len(null) {
+				b.values, b.ofNull = b.values+1, 0
+			}
 		}
 	}
 }

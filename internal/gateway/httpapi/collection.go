@@ -88,7 +88,8 @@ func (h *queryHandlers) compileCollection(ctx context.Context, c *api.Collection
 		if err != nil {
 			return nil, nil, err
 		}
-		if size += compiledBytes(&compiled); len(queries) > 0 && neverFits(ctx, size) {
+		size += compiledBytes(&compiled)
+		if len(queries) > 0 && neverFits(ctx, size) {
 			return nil, nil, refuse(http.StatusRequestEntityTooLarge, "body.areas.features", "this gateway has memory for only %d of these in one request; send fewer at a time", len(queries))
 		}
 		seen[id], queries, features = i, append(queries, compiled), append(features, i)

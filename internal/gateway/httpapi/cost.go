@@ -114,7 +114,8 @@ func (b *backend) compileWithinLimits(ctx context.Context, id string, q api.Quer
 			b.recognize(&compiled)
 		}
 	})
-	if compiled.Owner = principal.Name; err != nil {
+	compiled.Owner = principal.Name
+	if err != nil {
 		return compiled, err
 	}
 	return compiled, reserve(ctx, compiledBytes(&compiled))
@@ -136,7 +137,8 @@ func (b *backend) recognize(q *view.Query) {
 	if old == nil || old.MinCount != q.MinCount || json.Unmarshal(old.Request, &was) != nil || json.Unmarshal(q.Request, &is) != nil {
 		return
 	}
-	if is.MinCount = was.MinCount; reflect.DeepEqual(was, is) {
+	is.MinCount = was.MinCount
+	if reflect.DeepEqual(was, is) {
 		q.Request = old.Request
 	}
 }

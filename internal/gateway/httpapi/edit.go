@@ -127,12 +127,15 @@ func (h *queryHandlers) changeEach(ctx context.Context, e *api.Edit, refused *re
 			return err
 		} else if old == nil {
 			refused.add(a.ID, unknownQuery("body.id", a.ID))
-		} else if size += len(old.Request); size > maxCollectionBytes {
-			refused.add(a.ID, huma.Error429TooManyRequests("the queries to change are too large for one request; send this one again"))
-		} else if q, err := h.compileChange(ctx, &old.Query, e.GenerationOf[a.ID], &a.Change, rules[a.ID]); err != nil {
-			refused.add(a.ID, err)
 		} else {
-			byOwner[q.Owner] = append(byOwner[q.Owner], q)
+			size += len(old.Request)
+			if size > maxCollectionBytes {
+				refused.add(a.ID, huma.Error429TooManyRequests("the queries to change are too large for one request; send this one again"))
+			} else if q, err := h.compileChange(ctx, &old.Query, e.GenerationOf[a.ID], &a.Change, rules[a.ID]); err != nil {
+				refused.add(a.ID, err)
+			} else {
+				byOwner[q.Owner] = append(byOwner[q.Owner], q)
+			}
 		}
 	}
 	for _, queries := range byOwner {

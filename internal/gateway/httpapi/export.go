@@ -55,7 +55,8 @@ func (h *exportHandlers) export(ctx context.Context, in *struct {
 	}
 	var millis int64
 	err := h.backend.do(func(now node.Now) error {
-		if millis = h.backend.Millis(now); h.backend.State(now).Replaying {
+		millis = h.backend.Millis(now)
+		if h.backend.State(now).Replaying {
 			return huma.Error503ServiceUnavailable("this gateway is still fetching the recent answers; ask again shortly, or ask another")
 		}
 		return h.backend.Ready(now)

@@ -54,7 +54,8 @@ func (f feature) labels(c *api.Collection) (map[string]string, error) {
 	all := labels.Merge(nil, c.Labels)
 	for _, property := range c.LabelProperties {
 		text, ok := textOf(f.Properties[property])
-		if text = strings.TrimSpace(text); !ok {
+		text = strings.TrimSpace(text)
+		if !ok {
 			return nil, invalid(f.field+".properties."+property, "a label is text or a number")
 		} else if err := labels.Check(map[string]string{property: text}); err != nil {
 			return nil, invalid(f.field+".properties."+property, "%v", err)
@@ -116,7 +117,8 @@ func (f feature) name(property string) (string, error) {
 
 func (f feature) number(property, unit string, most float64) (float64, error) {
 	text, ok := textOf(f.Properties[property])
-	if text = strings.TrimSpace(text); property == "" || ok && text == "" {
+	text = strings.TrimSpace(text)
+	if property == "" || ok && text == "" {
 		return 0, nil
 	}
 	n, err := strconv.ParseFloat(text, 64)
@@ -130,7 +132,8 @@ func (f feature) number(property, unit string, most float64) (float64, error) {
 // joined makes one MultiPolygon or MultiLineString of a GeometryCollection. It returns any other geometry as it is.
 func joined(g api.Geometry, field string) (api.Geometry, error) {
 	if g.Type != "GeometryCollection" {
-		if g.Geometries = nil; g.Coordinates == nil {
+		g.Geometries = nil
+		if g.Coordinates == nil {
 			return g, invalid(field+".coordinates", "a %s needs coordinates", g.Type)
 		}
 		return g, nil
@@ -140,10 +143,12 @@ func joined(g api.Geometry, field string) (api.Geometry, error) {
 	for _, member := range g.Geometries {
 		kind, multi := strings.CutPrefix(member.Type, "Multi")
 		some := []json.RawMessage{member.Coordinates}
-		if whole.Type = cmp.Or(whole.Type, "Multi"+kind); whole.Type != "Multi"+kind {
+		whole.Type = cmp.Or(whole.Type, "Multi"+kind)
+		if whole.Type != "Multi"+kind {
 			return g, invalid(field, "it has both polygons and lines, and a query is about one or the other")
 		} else if multi {
-			if some = nil; json.Unmarshal(member.Coordinates, &some) != nil {
+			some = nil
+			if json.Unmarshal(member.Coordinates, &some) != nil {
 				return g, invalid(field, "the coordinates of a %s are a list", member.Type)
 			}
 		}

@@ -91,7 +91,8 @@ func (b *backend) subscribeWithinLimits(ctx context.Context, sub gateway.Subscri
 		return nil, err
 	}
 	f, err := b.subscribe(sub)
-	if f.release = release; err != nil {
+	f.release = release
+	if err != nil {
 		release()
 	}
 	return f, err
@@ -117,7 +118,8 @@ func (f *feed) read() ([]gateway.Event, error) {
 		f.filled = nil
 		f.backend.host.Do(f.fillFunc)
 	}
-	if f.prefilled = false; f.filled == nil {
+	f.prefilled = false
+	if f.filled == nil {
 		return nil, errStopping
 	}
 	gateway.Prefetch(f.filled)

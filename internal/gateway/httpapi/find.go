@@ -187,7 +187,8 @@ type shortlist struct {
 }
 
 func (s *shortlist) add(m match) {
-	if s.total++; s.last.Listed == nil || m.compare(s.last) < 0 {
+	s.total++
+	if s.last.Listed == nil || m.compare(s.last) < 0 {
 		s.found = append(s.found, m)
 	}
 	if len(s.found)/2 >= s.limit {

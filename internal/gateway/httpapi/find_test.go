@@ -43,7 +43,8 @@ func TestQueriesAndTheirNewestAnswersAreFoundByBoxAndName(t *testing.T) {
 		for _, q := range list.Queries {
 			got += q.ID + " "
 		}
-		if got += fmt.Sprint("of ", list.Total); got != want {
+		got += fmt.Sprint("of ", list.Total)
+		if got != want {
 			t.Errorf("%s: got %s, want %s", parameters, got, want)
 		}
 	}

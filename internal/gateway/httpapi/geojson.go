@@ -231,7 +231,8 @@ func (w *featureWriter) word(name, value string) {
 
 func (w *featureWriter) real(name, suffix string, value float64, known bool) {
 	if w.key(name, suffix, known) {
-		if w.text = strconv.AppendFloat(w.text, value, 'f', -1, 64); value == math.Trunc(value) {
+		w.text = strconv.AppendFloat(w.text, value, 'f', -1, 64)
+		if value == math.Trunc(value) {
 			w.text = append(w.text, ".0"...)
 		}
 	}

@@ -49,7 +49,8 @@ func (f *feed) signal() {
 func (f *feed) handOff(now node.Now) {
 	h := &f.handoff
 	h.mu.Lock()
-	if h.more = h.done; h.waiting && !h.done {
+	h.more = h.done
+	if h.waiting && !h.done {
 		f.fill(now)
 		h.done = true
 	}

@@ -285,11 +285,13 @@ func (r *harness) putQueries(queries []view.Query) (puts []control.PutResult) {
 	u := &view.Update{Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{}}}
 	for i, q := range queries {
 		old, exists := r.view.Queries[q.ID]
-		if exists = exists && q.Changed == nil; exists && !bytes.Equal(old.Request, q.Request) {
+		exists = exists && q.Changed == nil
+		if exists && !bytes.Equal(old.Request, q.Request) {
 			puts = append(puts, control.PutResult{Failure: control.ErrConflict})
 			continue
 		}
-		if q.Key = uint64(r.view.Revision)<<20 + uint64(i); exists {
+		q.Key = uint64(r.view.Revision)<<20 + uint64(i)
+		if exists {
 			q = *old
 		} else if !q.Once {
 			q.FirstEnd = testStart + reading.Second(q.Refresh)

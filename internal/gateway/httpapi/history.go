@@ -275,7 +275,8 @@ func (h *historyHandlers) read(ctx context.Context, r *historyRequest, places []
 	}
 	answers, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) (historyEvents, error) {
 		if kept.MaxBytes > 0 {
-			if kept.MaxBytes -= replyBytes; kept.MaxBytes <= 0 {
+			kept.MaxBytes -= replyBytes
+			if kept.MaxBytes <= 0 {
 				return nil, history.ErrTooLarge
 			}
 		}

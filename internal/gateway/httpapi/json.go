@@ -38,7 +38,8 @@ func marshal(w io.Writer, v any) error {
 	out, line := bufio.NewWriterSize(w, 64<<10), []byte(nil)
 	_, _ = out.WriteString("{\"answers\":[\n") // the writer keeps its first error
 	for i := range events {
-		if line = events[i].AppendJSON(line[:0]); i < len(events)-1 {
+		line = events[i].AppendJSON(line[:0])
+		if i < len(events)-1 {
 			line = append(line, ',')
 		}
 		line = append(line, '\n')

@@ -122,10 +122,12 @@ func (r *reservation) release() {
 	r.pool.mu.Lock()
 	defer r.pool.mu.Unlock()
 	r.pool.used -= r.bytes
-	if r.pool.byToken[r.principal] -= r.bytes; r.pool.byToken[r.principal] == 0 {
+	r.pool.byToken[r.principal] -= r.bytes
+	if r.pool.byToken[r.principal] == 0 {
 		delete(r.pool.byToken, r.principal)
 	}
-	if r.needed, r.bytes = 0, 0; r.pool.overdrawn == r {
+	r.needed, r.bytes = 0, 0
+	if r.pool.overdrawn == r {
 		r.pool.overdrawn = nil
 	}
 }

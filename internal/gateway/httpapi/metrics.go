@@ -74,7 +74,8 @@ func delayHistogram(d *gateway.Delays) prometheus.Metric {
 	upTo := map[float64]uint64{}
 	count := uint64(0)
 	for i, n := range d.Buckets {
-		if count += n; i < len(gateway.DelayBoundsMS) {
+		count += n
+		if i < len(gateway.DelayBoundsMS) {
 			upTo[float64(gateway.DelayBoundsMS[i])/1000] = count
 		}
 	}

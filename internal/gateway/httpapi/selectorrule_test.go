@@ -43,7 +43,8 @@ func (r jamTest) next(seen map[string]bool, want string) alert.Notification {
 	r.t.Helper()
 	for n := range r.posted {
 		if !seen[n.ID+n.Status] && n.Status != alert.NoticeStatus {
-			if seen[n.ID+n.Status] = true; n.Labels["query"]+" "+n.Status != want {
+			seen[n.ID+n.Status] = true
+			if n.Labels["query"]+" "+n.Status != want {
 				r.t.Fatalf("want %s, got %+v", want, n)
 			}
 			return n
@@ -138,7 +139,8 @@ func TestAlertsHaveTheirQuerysLabelsFromAGatewaysStartAndSayWhenAChangeEndsThem(
 		for heard := map[string]bool{}; len(heard) < len(want); {
 			if n := <-r.posted; n.Status == status && n.Labels["rule"] != "jam" {
 				delete(n.Labels, alert.EpisodeLabel)
-				if heard[n.Labels["rule"]] = true; fmt.Sprint(n.Labels) != want[n.Labels["rule"]] || !strings.HasSuffix(n.Annotations["reason"], reason) {
+				heard[n.Labels["rule"]] = true
+				if fmt.Sprint(n.Labels) != want[n.Labels["rule"]] || !strings.HasSuffix(n.Annotations["reason"], reason) {
 					t.Errorf("got %+v", n)
 				}
 			}
@@ -180,8 +182,11 @@ func TestThousandsOfJamsAtOnceAreEachFiredAndThenResolved(t *testing.T) {
 	for fired, resolved := map[string]bool{}, map[string]bool{}; len(resolved) < roads; {
 		if n := <-r.posted; n.Status == "firing" {
 			fired[n.ID] = true
-		} else if resolved[n.ID] = true; !fired[n.ID] {
-			t.Fatalf("%+v had not fired", n)
+		} else {
+			resolved[n.ID] = true
+			if !fired[n.ID] {
+				t.Fatalf("%+v had not fired", n)
+			}
 		}
 	}
 }

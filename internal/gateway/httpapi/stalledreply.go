@@ -25,7 +25,8 @@ func (w *rootReply) Write(b []byte) (written int, _ error) {
 	for piece := range slices.Chunk(b, smallRequest) {
 		w.setWriting(true)
 		n, err := w.ResponseWriter.Write(piece)
-		if written += n; err != nil {
+		written += n
+		if err != nil {
 			return written, err
 		}
 	}

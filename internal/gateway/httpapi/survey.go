@@ -103,7 +103,8 @@ func (r *ranker) survey() ([]surveyed, error) {
 	}
 	many := false
 	for row := range listing.All() {
-		if rows, queries = append(rows, row), append(queries, found{Place: gateway.Place{Query: row.Query}}); len(rows) == listChunk {
+		rows, queries = append(rows, row), append(queries, found{Place: gateway.Place{Query: row.Query}})
+		if len(rows) == listChunk {
 			flush()
 			many = true
 		}

@@ -53,7 +53,8 @@ func (r road) drive(random *rand.Rand, seconds int) (reports []report) {
 				if r.narrowsTo > 0 && c.at > r.metres-30 {
 					c.speed = min(c.speed, r.narrowsTo)
 				}
-				if ahead = c.at; c.speed < 0.3 {
+				ahead = c.at
+				if c.speed < 0.3 {
 					c.speed = 0
 				}
 				c.at += c.speed

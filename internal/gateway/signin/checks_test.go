@@ -103,7 +103,8 @@ func (o *office) RoundTrip(r *http.Request) (*http.Response, error) {
 		w.WriteHeader(o.status)
 		fmt.Fprintf(w, `{"error": %q, "error_description": %q}`, o.code, o.reason)
 	default:
-		if o.token, o.renewed = o.token+1, time.Now(); o.losesReply {
+		o.token, o.renewed = o.token+1, time.Now()
+		if o.losesReply {
 			return nil, errors.New("connection reset")
 		}
 		claims := fmt.Sprintf(`{"iss": "https://id", "aud": "gridline", "sub": "ann", "groups": %q, "exp": %d}`, o.group, time.Now().Unix()+3600)

@@ -149,7 +149,8 @@ type failing struct {
 }
 
 func (s *failing) change(do func() error) error {
-	if s.changes--; s.changes < 0 {
+	s.changes--
+	if s.changes < 0 {
 		return errors.New("the store is away")
 	}
 	return do()

@@ -191,7 +191,8 @@ func nextColumn[T any](p *pages, values []T, wanted bool, appendPage func([]T, [
 		if p.err = thrift.NewDecoder(r).Decode(&header); p.err != nil {
 			break
 		}
-		if p.data = p.data[r.BytesRead():]; wanted {
+		p.data = p.data[r.BytesRead():]
+		if wanted {
 			values, p.err = appendPage(values, p.data[:header.CompressedPageSize])
 		}
 		rows, p.data = rows-int(header.DataPageHeaderV2.V.NumValues), p.data[header.CompressedPageSize:]

@@ -254,7 +254,8 @@ func (e *encoder) endGroup() {
 		g.Box[4] &^= 1 << reading.Heading(r.Heading+1).Sector()
 	}
 	e.err = cmp.Or(e.err, e.write(), e.parquet.Flush())
-	if e.records = e.records[:0]; e.err == nil {
+	e.records = e.records[:0]
+	if e.err == nil {
 		written := e.data.Bytes()[g.Offset:]
 		g.Size, g.Checksum = int64(len(written)), xxhash.Sum64(written)
 		e.index.Groups = append(e.index.Groups, g)

@@ -103,7 +103,8 @@ func (a *Archive) filesAmong(folder string, entries []store.Entry) (files []file
 		name, lacks := strings.CutSuffix(name, "_lacking")
 		name, digits, _ := strings.Cut(name, "_i")
 		version, _ := strconv.ParseInt(digits, 10, 64)
-		if f.rank = rank(version); lacks {
+		f.rank = rank(version)
+		if lacks {
 			f.rank = lacking
 		}
 		if _, err := fmt.Sscanf(name, extentFormat, &f.From, &f.To, &f.Home); err == nil && f.Valid() && f.name() == entry.Name {
@@ -181,7 +182,8 @@ func byHour(files []file) (hours []past.Extent, of map[past.Extent][]file) {
 	of = map[past.Extent][]file{}
 	for _, f := range files {
 		hour := hourOf(f.Extent)
-		if of[hour] = append(of[hour], f); len(of[hour]) == 1 {
+		of[hour] = append(of[hour], f)
+		if len(of[hour]) == 1 {
 			hours = append(hours, hour)
 		}
 	}

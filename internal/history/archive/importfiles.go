@@ -70,7 +70,8 @@ func (a *Archive) tidyImportedDay(ctx context.Context, midnight reading.Second) 
 	ofAllHomes := map[reading.Second][]file{}
 	hours, of := byHour(files)
 	for _, hour := range hours {
-		if ofAllHomes[hour.From] = append(ofAllHomes[hour.From], of[hour]...); !isSettled(hour, of[hour]) {
+		ofAllHomes[hour.From] = append(ofAllHomes[hour.From], of[hour]...)
+		if !isSettled(hour, of[hour]) {
 			err = cmp.Or(err, a.settleImported(ctx, hour))
 		}
 	}
@@ -158,7 +159,8 @@ func (r *run) describe(start reading.Second, readings []reading.Reading, observe
 	}
 	all := float64(max(1, len(readings)))
 	for _, f := range []past.Fact{{Kind: past.Unobserved, Part: 1 - observed}, {Kind: past.Headless, Part: observed * headless / all}, {Kind: past.Unclassed, Part: observed * unclassed / all}} {
-		if f.Cell = past.AllCells; f.Part > 0 {
+		f.Cell = past.AllCells
+		if f.Part > 0 {
 			r.notes = append(r.notes, past.Note{From: start, To: r.to, Fact: f})
 		}
 	}

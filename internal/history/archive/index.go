@@ -88,7 +88,8 @@ func placesOf(c *city.City) uint64 {
 func (x *index) setNotes(notes []past.Note) error {
 	byCell := map[grid.Cell][]past.Note{}
 	for _, n := range notes {
-		if n.From, n.To = max(n.From, x.Extent.From), min(n.To, x.Extent.To); n.From < n.To {
+		n.From, n.To = max(n.From, x.Extent.From), min(n.To, x.Extent.To)
+		if n.From < n.To {
 			byCell[n.Cell] = append(byCell[n.Cell], n)
 		}
 	}

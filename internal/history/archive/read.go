@@ -37,7 +37,8 @@ func (w *Want) fieldsOf(f file, g *rowGroup) (fields past.Fields) {
 	} else if w.Needs == nil {
 		return allFields
 	}
-	if fields = w.Needs(w.Extent, g.reach()); fields != 0 && (w.AllTimes || w.Extent != f.whole()) {
+	fields = w.Needs(w.Extent, g.reach())
+	if fields != 0 && (w.AllTimes || w.Extent != f.whole()) {
 		fields |= past.Times
 	}
 	return fields

@@ -64,12 +64,14 @@ func (s *Scrubber) Gaps(ctx context.Context, homes []city.StationID, span Rewrit
 		for _, c := range chosen {
 			f := c.file
 			key := scrubbed{f.path, f.size, f.modified.UnixNano(), f.From < span.Expiring}
-			if sound[key] = sound[key] || s.sound[key]; sound[key] || f.imported() || read >= scrubBytes {
+			sound[key] = sound[key] || s.sound[key]
+			if sound[key] || f.imported() || read >= scrubBytes {
 				continue
 			}
 			read += f.size
 			failure := s.unlessRewritten(ctx, f, s.verify(ctx, f))
-			if sound[key] = failure == nil; errors.Is(failure, errDamaged) {
+			sound[key] = failure == nil
+			if errors.Is(failure, errDamaged) {
 				s.Log.Error("a file of the archive is damaged", "file", f.path, "error", failure)
 				all = append(all, c.Extent)
 			} else if failure != nil && !errors.Is(failure, fs.ErrNotExist) {

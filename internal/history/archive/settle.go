@@ -48,7 +48,8 @@ func (a *Archive) rearrange(ctx context.Context, hour past.Extent, all []file, u
 	for chosen, _ := choose(hour, files); len(chosen) > 0; {
 		extent, inputs := nextFile(chosen)
 		f := inputs[0]
-		if chosen = chosen[len(inputs):]; f.stage == piece || f.whole() != extent {
+		chosen = chosen[len(inputs):]
+		if f.stage == piece || f.whole() != extent {
 			f = a.beside(files, extent, f.rank)
 			if err := a.merge(ctx, &f, inputs); err != nil {
 				return err
@@ -85,7 +86,8 @@ func nextFile(chosen []choice) (extent past.Extent, inputs []file) {
 	first := chosen[0].file
 	extent, inputs, size := chosen[0].Extent, []file{first}, first.size
 	for _, c := range chosen[1:] {
-		if size += c.file.size; first.stage != piece || c.file.stage != piece || c.file.rank != first.rank || c.From != extent.To || size > fileBytes {
+		size += c.file.size
+		if first.stage != piece || c.file.stage != piece || c.file.rank != first.rank || c.From != extent.To || size > fileBytes {
 			break
 		}
 		if last := inputs[len(inputs)-1]; last.whole().To != c.file.From { // They have other seconds in common, which would count twice.

@@ -110,7 +110,8 @@ func (w *world) block(e past.Extent) *past.Block {
 
 // Block implements Mergers.
 func (w *world) Block(_ context.Context, e past.Extent, _ []grid.Cell, bounds past.Bounds, _ int) *past.Block {
-	if e.To = min(e.To, e.From+700); w.offline {
+	e.To = min(e.To, e.From+700)
+	if w.offline {
 		return nil
 	}
 	b := w.block(e)
@@ -257,7 +258,8 @@ func TestAPeriodBeforeTheClustersFirstBinOrInTheFutureIsIncomplete(t *testing.T)
 	if a := w.ask(q); statuses(a) != "iioii" || a[0].Covered != 0 || a[1].Covered != 0.5 || a[2].Observed != 1 || a[4].Covered != 0 {
 		t.Errorf("%+v", a)
 	}
-	if q.Partial = true; statuses(w.ask(q)) != "ioooi" || w.ask(q)[1].Observed != 0.5 {
+	q.Partial = true
+	if statuses(w.ask(q)) != "ioooi" || w.ask(q)[1].Observed != 0.5 {
 		t.Errorf("partly: %+v", w.ask(q))
 	}
 	w.Cluster.First -= bin / 2
@@ -319,7 +321,8 @@ func TestABackfillWaitsForWhatMayStillComeAndAnotherGatewayGoesOnFromThere(t *te
 	if rows := backfill("a"); rows != 23+22+21 {
 		t.Errorf("%d rows without the mergers", rows)
 	}
-	if w.offline = false; backfill("b") != 3*24-1 {
+	w.offline = false
+	if backfill("b") != 3*24-1 {
 		t.Errorf("%d rows in all", backfill("b"))
 	}
 	p := w.period(bin, 25*bin, api.HistoryRequest{StepS: 3 * int64(bin)})

@@ -62,7 +62,8 @@ func (js *Jobs[R]) finish(j *Job[R]) {
 	if js.byID[j.ID] == nil {
 		return
 	}
-	if js.finished = append(js.finished, j); len(js.finished) > mostKept {
+	js.finished = append(js.finished, j)
+	if len(js.finished) > mostKept {
 		js.remove(js.finished[0])
 	}
 }

@@ -42,7 +42,8 @@ func (s *Source) writeBins(ctx context.Context, kept *history.History, queries [
 	for len(queries) > 0 {
 		n := 0
 		for bytes := 0; n < len(queries); n++ {
-			if bytes += arrivalBins * s.bytesToCount(queries[n]); n > 0 && bytes > s.room() {
+			bytes += arrivalBins * s.bytesToCount(queries[n])
+			if n > 0 && bytes > s.room() {
 				break
 			}
 		}
@@ -54,7 +55,8 @@ func (s *Source) writeBins(ctx context.Context, kept *history.History, queries [
 		for _, b := range choose(queries[:n], bins) { // Most rows are far smaller than they might be, so many pieces share a file.
 			waiting, waitingBytes = append(waiting, b), waitingBytes+b.Bytes()
 		}
-		if queries = queries[n:]; len(queries) == 0 || waitingBytes > s.room() {
+		queries = queries[n:]
+		if len(queries) == 0 || waitingBytes > s.room() {
 			if err := kept.Write(ctx, waiting); err != nil {
 				return nil, err
 			}

@@ -18,7 +18,8 @@ func TestOldBinsAreMadeInPiecesThatFitTheMemory(t *testing.T) {
 		var queries []*view.Query
 		for i := range int32(5) {
 			q := boxQuery(1000*i, 190_000)
-			if q.ID, q.Key, q.Created = fmt.Sprint("q", i), uint64(1+i), monday.Millis(); backfills {
+			q.ID, q.Key, q.Created = fmt.Sprint("q", i), uint64(1+i), monday.Millis()
+			if backfills {
 				q.BackfillFrom, q.Created = monday, w.Cluster.Archive.Before.Millis()
 			}
 			queries = append(queries, q)

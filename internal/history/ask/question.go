@@ -150,7 +150,8 @@ func (a *answering) partOf(second, arrival reading.Second) (p part, selected boo
 	if second < a.from || second >= a.to || arrival >= a.arrivalEnd && arrival != second {
 		return p, false
 	}
-	if p.step, selected = a.Period.StepOf(second); a.Partial {
+	p.step, selected = a.Period.StepOf(second)
+	if a.Partial {
 		p.bin = second / a.bin * a.bin
 	}
 	return p, selected

@@ -137,7 +137,8 @@ func TestAQuestionGivesEachChosenSegmentItsReadingsAndOnlyTheNearOnesLackAny(t *
 		own.saved = slices.DeleteFunc(slices.Clone(w.saved), func(r saved) bool {
 			return w.matches[r.Reading].Street != street || w.matches[r.Reading].Backward != backward
 		})
-		if counted += a.Count; a.Complete() {
+		counted += a.Count
+		if a.Complete() {
 			own.check(q, p, i/len(chosen), &a.Answer, a.CutoffMS)
 		} else {
 			lacking = append(lacking, i)

@@ -315,11 +315,14 @@ func (s *Source) fill(ctx context.Context, rest past.Extent, cells []grid.Cell, 
 		if b != nil && b.Complete() {
 			pass(b)
 			deadline = time.Now().Add(s.Patience)
-		} else if try++; time.Now().After(deadline) {
-			if b != nil {
-				pass(b)
+		} else {
+			try++
+			if time.Now().After(deadline) {
+				if b != nil {
+					pass(b)
+				}
+				break
 			}
-			break
 		}
 	}
 	pass(past.OutOfReach(rest, c.Schedule))

@@ -149,11 +149,13 @@ func (w *week) work() {
 
 func (w *week) archive(d, n int) error {
 	piece := pieceOfBin(d, n)
-	if piece.From = max(piece.From, w.Cluster.First); !piece.Valid() {
+	piece.From = max(piece.From, w.Cluster.First)
+	if !piece.Valid() {
 		return nil
 	}
 	b := w.block(piece)
-	if w.begun[d] = true; isStopped(d) || d == 1 && n >= busyBins { // The stop leaves Tuesday's last graces open.
+	w.begun[d] = true
+	if isStopped(d) || d == 1 && n >= busyBins { // The stop leaves Tuesday's last graces open.
 		b.Notes = past.Unwatched(piece).Notes
 	}
 	return w.Archive.Write(w.t.Context(), b)

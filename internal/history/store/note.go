@@ -21,7 +21,8 @@ type note struct {
 }
 
 func (n *note) see(mark string) {
-	if n.seen = append(n.seen, mark); len(n.seen) > mostSeen {
+	n.seen = append(n.seen, mark)
+	if len(n.seen) > mostSeen {
 		oldest := slices.IndexFunc(n.seen, func(other string) bool { return other != n.own })
 		n.seen = slices.Delete(n.seen, oldest, oldest+1)
 	}

@@ -65,7 +65,8 @@ func (f *folders) placesOf(name string) (places []place) {
 
 // secondsOf returns those of a file of bins or of the archive, and otherwise two zeros.
 func secondsOf(name string) (from, to reading.Second) {
-	if from, to = history.SecondsOfFile(name); to != 0 {
+	from, to = history.SecondsOfFile(name)
+	if to != 0 {
 		return from, to
 	}
 	return archive.SecondsOfFile(name)

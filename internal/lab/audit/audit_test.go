@@ -78,7 +78,8 @@ func TestTheIndexFindsWhatTestingEveryReadingFinds(t *testing.T) {
 		want := make([]uint32, 41*41)
 		for i := range want {
 			p := client.Position{X: int32(scale * (i%41 - 20)), Y: int32(scale * (i/41 - 20))}
-			if readings = append(readings, client.Reading{Position: p, Speed: client.Speed(i)}); a.Contains(p) {
+			readings = append(readings, client.Reading{Position: p, Speed: client.Speed(i)})
+			if a.Contains(p) {
 				want[i] = 1
 			}
 		}

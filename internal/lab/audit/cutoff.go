@@ -53,7 +53,8 @@ func (t Times) After(endMS int64, age int64) CountedFrom {
 func (t Times) Between(endMS, firstSentMS, firstAckedMS int64) (from CountedFrom) {
 	seal := endMS + t.GraceMS
 	from = t.After(endMS, max(0, firstSentMS-seal+999)/1000)
-	if from.LatestMS = Never; firstAckedMS != Never {
+	from.LatestMS = Never
+	if firstAckedMS != Never {
 		age := min(max(0, firstAckedMS+CountedWithinMS-seal), t.lateMS(endMS)) / 1000
 		from.LatestMS = t.After(endMS, age).LatestMS
 	}

@@ -121,7 +121,8 @@ func (s *Sent) note(lock *sync.Mutex, c *city.City, batch *load.StationSecond, s
 		for len(counts) <= after {
 			counts = append(counts, struct{ offered, saved uint64 }{})
 		}
-		if counts[after].offered++; replies.Saved() {
+		counts[after].offered++
+		if replies.Saved() {
 			counts[after].saved++
 		}
 		allSaved = allSaved && replies.Saved()
@@ -151,7 +152,8 @@ func (s *Sent) shrink(bytes int) (dropped int) {
 	}
 	slices.SortStableFunc(bySize, func(a, b *Exception) int { return cmp.Compare(a.size(), b.size()) })
 	for _, e := range bySize {
-		if bytes -= e.size(); bytes < 0 {
+		bytes -= e.size()
+		if bytes < 0 {
 			*e = Exception{Station: e.Station, Second: e.Second, Part: e.Part, Unlisted: true}
 			dropped++
 		}

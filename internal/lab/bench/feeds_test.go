@@ -74,7 +74,8 @@ func TestARecordGivesBackFromWhenEachReadingCounts(t *testing.T) {
 				age = int64(i % 3601)
 			}
 			b.Statuses, b.Ages = append(b.Statuses, acks.Set(0).With(client.Saved)), append(b.Ages, uint16(age))
-			if want[sent] = 0; age > 0 {
+			want[sent] = 0
+			if age > 0 {
 				want[sent] = (start + 1).Millis() + 500 + 1000*age
 			}
 		}

@@ -191,7 +191,8 @@ func (m *meter) find() {
 // read updates a process's cheap counters, and returns its private memory in MB.
 func (p *process) read() float64 {
 	stat, err := p.Stat()
-	if p.dead = err != nil; p.dead {
+	p.dead = err != nil
+	if p.dead {
 		return 0
 	}
 	p.now.cpu = stat.CPUTime()

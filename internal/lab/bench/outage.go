@@ -65,8 +65,11 @@ func watchOutage(ctx context.Context, runner *Runner, start reading.Second) *Out
 		asking, cancel := context.WithDeadline(ctx, at.Add(2*time.Second))
 		if status, err := runner.queryLoad.client(0).Status(asking); err == nil && status.Leader != "" {
 			w.see(second, status.ClusterStatus)
-		} else if w.UnseenS++; second > 0 {
-			w.Down[second], w.Stopped[second] = w.Down[second-1], w.Stopped[second-1]
+		} else {
+			w.UnseenS++
+			if second > 0 {
+				w.Down[second], w.Stopped[second] = w.Down[second-1], w.Stopped[second-1]
+			}
 		}
 		cancel()
 	}
@@ -108,7 +111,8 @@ func (w *outageWatcher) see(second int, status api.ClusterStatus) {
 		}
 		w.Stopped[second]++
 		if !slices.ContainsFunc(g.members, func(id int32) bool { return alive[id] }) {
-			if g.sinceMS = status.TimeMS; !g.orphaned {
+			g.sinceMS = status.TimeMS
+			if !g.orphaned {
 				g.orphaned = true
 				w.WithoutSurvivor++
 			}

@@ -99,7 +99,8 @@ func (p *Runner) Run(ctx context.Context, start reading.Second) (*Record, error)
 		for _, w := range p.queryLoad.tables {
 			r.Answers.merge(&w.seen)
 		}
-		if r.Bulk = p.queryLoad.bulk; p.queryLoad.bulkErr != nil {
+		r.Bulk = p.queryLoad.bulk
+		if p.queryLoad.bulkErr != nil {
 			r.Void = append(r.Void, "the roads were not registered: "+p.queryLoad.bulkErr.Error())
 		}
 	}

@@ -110,7 +110,8 @@ func (w *planWatcher) see(plan api.Plan, at float64) {
 		w.MostParts = max(w.MostParts, len(c.Fractions))
 	}
 	for cell, was := range w.split {
-		if w.split[cell] = false; split[cell] && !was {
+		w.split[cell] = false
+		if split[cell] && !was {
 			w.SplitAgain++
 		}
 	}

@@ -109,13 +109,15 @@ func newReport(combined *Record, c *city.City, machines []Machine, checked, rows
 		r.WaitingLatency = &waiting
 	}
 	roads := seen.Roads.Summary()
-	if r.Bulk, r.Recoveries = combined.Bulk, combined.Recoveries; r.Profile.Country {
+	r.Bulk, r.Recoveries = combined.Bulk, combined.Recoveries
+	if r.Profile.Country {
 		r.RoadLatency, r.RoadFirstAnswer = &roads, new(seen.FirstOfRoads.Summary())
 	}
 	if r.Profile.isNation() {
 		r.RowLatency, r.Tables, r.RowsChecked = &roads, seen.Tables, rows.Checked
 	}
-	if r.Upkeep = combined.Upkeep; r.Upkeep != nil {
+	r.Upkeep = combined.Upkeep
+	if r.Upkeep != nil {
 		r.Upkeep.addLatencies(seen.BySecond)
 	}
 	windows := r.Latency.Count + waiting.Count + roads.Count
@@ -123,7 +125,8 @@ func newReport(combined *Record, c *city.City, machines []Machine, checked, rows
 	if r.SendLag.P99 > 100 {
 		r.Notes = append(r.Notes, "the senders fell behind, which happens on a machine that is too busy")
 	}
-	if r.Attack = combined.Attack; r.Attack != nil {
+	r.Attack = combined.Attack
+	if r.Attack != nil {
 		r.Attack.addOthers(r.Profile, seen.BySecond)
 	}
 	if p := r.Profile; p.Untold || p.HalveAt > 0 {

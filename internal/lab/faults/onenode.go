@@ -33,7 +33,8 @@ func pause(s *injection) {
 
 // others are all the nodes but the victim, and half the time the clients too.
 func (s *injection) others() (names []string, who string) {
-	if names = without(s.names, s.victim); s.random.IntN(2) == 0 {
+	names = without(s.names, s.victim)
+	if s.random.IntN(2) == 0 {
 		return names, "other nodes"
 	}
 	return append(names, network.Outside), "other nodes and clients"

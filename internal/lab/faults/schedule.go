@@ -105,11 +105,13 @@ func allFaultTypes() []faultType {
 			if c.damages == "clock" && !clock.Available {
 				continue
 			}
-			if c.copies = 1; c.name == "kill" {
+			c.copies = 1
+			if c.name == "kill" {
 				c.latencyLimit = slightlyLater
 			}
 			if role == view.Station {
-				if c.copies = 4; c.name == "kill" {
+				c.copies = 4
+				if c.name == "kill" {
 					c.latencyLimit = func(int64) int64 { return 2000 }
 				}
 			}

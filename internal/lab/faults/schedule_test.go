@@ -16,11 +16,13 @@ func TestAScheduleDrawsEveryFaultAndNeverTwoBadDisksAtOnce(t *testing.T) {
 		drawn := d.draw(random, 3)
 		disks := 0
 		for _, c := range drawn {
-			if undrawn = without(undrawn, c.name); c.damages == "disk" {
+			undrawn = without(undrawn, c.name)
+			if c.damages == "disk" {
 				disks++
 			}
 		}
-		if count += len(drawn); disks > 1 || len(drawn) > 1 && slices.ContainsFunc(drawn, func(c faultType) bool { return c.role == "" }) {
+		count += len(drawn)
+		if disks > 1 || len(drawn) > 1 && slices.ContainsFunc(drawn, func(c faultType) bool { return c.role == "" }) {
 			t.Errorf("%v run together", drawn)
 		}
 	}

@@ -139,7 +139,8 @@ func (s *injection) recordReplacement(answers *client.Subscription, q *audit.Que
 	s.present.Go(func() {
 		var earlier uint64
 		for a, err := answers.Next(); err == nil; a, err = answers.Next() {
-			if earlier = cmp.Or(earlier, a.Generation); a.Generation != earlier {
+			earlier = cmp.Or(earlier, a.Generation)
+			if a.Generation != earlier {
 				stream.Got(a)
 				newest.Store(a.EndMS)
 			}

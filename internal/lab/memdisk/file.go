@@ -63,7 +63,8 @@ func (f *file) ReadAt(b []byte, at int64) (read int, err error) {
 			return fs.ErrInvalid
 		}
 		f.disk.stats.Read += int64(len(b))
-		if read = copy(b, n.data[min(at, int64(len(n.data))):]); read < len(b) {
+		read = copy(b, n.data[min(at, int64(len(n.data))):])
+		if read < len(b) {
 			return io.EOF
 		}
 		return nil
@@ -124,7 +125,8 @@ func (f *file) Sync() error {
 		}
 		f.disk.stats.Syncs++
 		pending := n.pending
-		if n.pending = nil; f.disk.failingSyncs > 0 {
+		n.pending = nil
+		if f.disk.failingSyncs > 0 {
 			f.disk.failingSyncs--
 			return ErrIO
 		}

@@ -60,7 +60,8 @@ func (t *Term) Commit(rows []etcd.Row) error {
 		t.tear = -1
 	}
 	for _, row := range rows {
-		if t.store.Rows[row.Key] = row.Value; len(row.Value) == 0 {
+		t.store.Rows[row.Key] = row.Value
+		if len(row.Value) == 0 {
 			delete(t.store.Rows, row.Key)
 		}
 	}

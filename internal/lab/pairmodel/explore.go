@@ -87,7 +87,8 @@ func (e *explorer) next(s *state, what string, who int) {
 		name, e.names = len(e.names), append(e.names, what)
 	}
 	o := origin{e.parent, uint8(name), int8(who)}
-	if e.done = e.Violation != ""; e.done {
+	e.done = e.Violation != ""
+	if e.done {
 		for ; o != (origin{}); o = e.seen[o.parent] {
 			e.Trace = append(e.Trace, []string{"the coordinator", "A", "B", "C", "A's image"}[o.who+1]+" "+e.names[o.what])
 		}
@@ -145,7 +146,8 @@ func (e *explorer) tidy(s *state) {
 		listens := b.role == backup && int(b.mem.term) == k
 		var sent [inFlight]log
 		copy(sent[:], slices.DeleteFunc(t.sent[:], func(l log) bool { return !listens || l.n <= b.mem.n }))
-		if t.sent = sent; !listens || t.seals.sealed <= b.mem.sealed {
+		t.sent = sent
+		if !listens || t.seals.sealed <= b.mem.sealed {
 			t.seals = log{}
 		}
 		s.everMarked = max(s.everMarked, t.acked.mark)

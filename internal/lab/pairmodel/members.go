@@ -18,7 +18,8 @@ func (e *explorer) process(s state, i int) {
 		e.propose(s, i)
 		if syncs && (p.disk != p.mem || p.role == backup && !s.t[p.mem.term].hasAck) {
 			n := s
-			if n.p[i].disk = p.mem; p.role == backup {
+			n.p[i].disk = p.mem
+			if p.role == backup {
 				n.t[p.mem.term].acknowledge(p.mem)
 			}
 			e.next(&n, "syncs", i)
@@ -175,7 +176,8 @@ func (e *explorer) vote(s state, i int) {
 				continue
 			}
 			n, l := s, t.proposal[side]
-			if l.term = k + 1; e.Bug != "switch-cuts-the-log" {
+			l.term = k + 1
+			if e.Bug != "switch-cuts-the-log" {
 				l.has |= s.p[i].mem.has & through(l.sealed)
 			}
 			n.t[k].accepted[side] = true

@@ -269,10 +269,12 @@ func (w *World) judge(s *State, i, arrival int, step stepper) {
 	case w.Bug == LateIsSaidBeforeTheSeal && arrival > Late:
 		known |= open
 	}
-	if copies |= e.indexed; copies != 0 {
+	copies |= e.indexed
+	if copies != 0 {
 		if age := bits.TrailingZeros8(uint8(copies)); (known | open).has(through(age)) {
 			step("finds a repeat", func(s *State, e *epoch) {
-				if e.pending = status(age); w.Bug == RepeatIsAcknowledgedAtOnce {
+				e.pending = status(age)
+				if w.Bug == RepeatIsAcknowledgedAtOnce {
 					s.tell(e.pending)
 				}
 			})

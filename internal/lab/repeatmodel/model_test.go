@@ -63,11 +63,13 @@ func TestAReadingIsSavedOnceAndEverySenderIsToldTheSame(t *testing.T) {
 		toldLate := false
 		states, err := explore(w, func(s *State) {
 			age, late := s.Told()
-			if toldLate = toldLate || late; age >= 0 {
+			toldLate = toldLate || late
+			if age >= 0 {
 				ages[age] = true
 			}
 		})
-		if total += states; err != nil {
+		total += states
+		if err != nil {
 			t.Fatal(err)
 		}
 		for age, told := range ages {
@@ -94,7 +96,8 @@ func TestNoAnswerIsWrongBesideAnEpochInDoubt(t *testing.T) {
 			takenAgain = takenAgain || s.givenUp && lost.durable != 0 && later.durable != 0
 			confined = confined || !s.givenUp && int(lost.sealed) < w.SplitAt-1 && later.durable != 0
 		})
-		if total += states; err != nil {
+		total += states
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

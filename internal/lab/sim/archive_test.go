@@ -35,7 +35,8 @@ func (c *cluster) runWithArchive() {
 		c.raiseLate(c.drawLate(), 3*s)
 	}
 	c.Every(3*s, func() {
-		if c.failing = !c.healed && !c.storeQuiet && c.failing != c.Chance(0.15); c.failing {
+		c.failing = !c.healed && !c.storeQuiet && c.failing != c.Chance(0.15)
+		if c.failing {
 			c.tally["stores failed"]++
 		}
 	})

@@ -85,7 +85,8 @@ func TestACityThatRestartsBeforeItsCoordinatorsWaitsAndThenRecovers(t *testing.T
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			checkSeeds(t, 24, func(c *cluster) {
-				if c.replaceAfter = time.Minute; c.seed%2 == 0 {
+				c.replaceAfter = time.Minute
+				if c.seed%2 == 0 {
 					c.usePartialViews()
 				}
 				c.runScenario(func(c *cluster) {

@@ -125,7 +125,8 @@ func (h *Host) Uplink() int { return h.uplink }
 
 // SetUplink changes the limit. What waited for the old one leaves at once.
 func (h *Host) SetUplink(bytesPerSecond int) {
-	if h.uplink = bytesPerSecond; h.process == nil {
+	h.uplink = bytesPerSecond
+	if h.process == nil {
 		return
 	}
 	for _, s := range h.process.sockets {
@@ -145,7 +146,8 @@ func (s *socket) push(bytes []byte) {
 	p := s.owner
 	h := s.owner.host
 	h.Sent += len(bytes)
-	if s.busyUntil = max(s.busyUntil, p.now); h.uplink > 0 {
+	s.busyUntil = max(s.busyUntil, p.now)
+	if h.uplink > 0 {
 		sharers := 1
 		for _, other := range p.sockets {
 			if other != s && other.busyUntil > p.now {
@@ -259,7 +261,8 @@ func (s *socket) close() {
 
 // lose drops what is queued, and tells both sides.
 func (s *socket) lose() {
-	if s.queue = nil; !s.closed {
+	s.queue = nil
+	if !s.closed {
 		s.close()
 		s.owner.call(func(now node.Now) { s.owner.logic.Lost(now, s.peer) })
 	}

@@ -245,7 +245,8 @@ func TestNoAnswerIsWrongWhileTheOriginalsOfCopiedMembersGoOnBeyondACut(t *testin
 			c.cutOffAndCopy()()
 			c.triggers = append(c.triggers, func(_, _ string, m wire.Message) bool {
 				reply, is := m.(*wire.ViewUpdate)
-				if is = is && reply.Holder != nil; is {
+				is = is && reply.Holder != nil
+				if is {
 					c.After(0, c.restartCoordinators)
 				}
 				return is

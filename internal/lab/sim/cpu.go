@@ -23,7 +23,8 @@ func (c *CPU) IdleTime(now time.Duration) time.Duration { return max(now, c.used
 
 // await has f called in the process's next turn.
 func (c *CPU) await(p *process, f func(node.Now)) {
-	if p.ready = append(p.ready, f); len(p.ready) == 1 {
+	p.ready = append(p.ready, f)
+	if len(p.ready) == 1 {
 		c.queue = append(c.queue, p)
 	}
 	if !c.busy {
@@ -32,7 +33,8 @@ func (c *CPU) await(p *process, f func(node.Now)) {
 }
 
 func (c *CPU) next() {
-	if c.busy = len(c.queue) > 0; !c.busy {
+	c.busy = len(c.queue) > 0
+	if !c.busy {
 		return
 	}
 	p := c.queue[0]

@@ -34,7 +34,8 @@ func (c *cluster) mayBeTakenAgain(r reading.Reading, status reading.Status) bool
 // noteTakenAgain requires all senders of such a copy to be told the same.
 func (c *cluster) noteTakenAgain(r reading.Reading, status reading.Status) {
 	c.tally["readings taken after a give-up"]++
-	if c.takenAgain[r] = cmp.Or(c.takenAgain[r], status); c.takenAgain[r] != status {
+	c.takenAgain[r] = cmp.Or(c.takenAgain[r], status)
+	if c.takenAgain[r] != status {
 		c.violation("a reading of %.3f is taken again twice", at(r.Time))
 	}
 }
@@ -167,14 +168,16 @@ func TestLateReadingsAreTakenOnceLostMachinesAreGivenUp(t *testing.T) {
 			}
 			c.givenUp = view.Span{From: lostAt - 170, Through: max(c.givenUp.Through, e.End-1)}
 		}
-		if c.disksLost = true; c.seed%5 < 2 { // The new home must then ask the group that is in doubt.
+		c.disksLost = true
+		if c.seed%5 < 2 { // The new home must then ask the group that is in doubt.
 			moveTo = survivor
 			c.Run(25 * s)
 		}
 		disks := []*memdisk.Disk{pair[0].disk, pair[1].disk}
 		for _, m := range pair {
 			word := control.Request{Forget: &m.Name}
-			if m.lost = c.seed%3 != 0; !m.lost {
+			m.lost = c.seed%3 != 0
+			if !m.lost {
 				c.startOn(m, m.Name+"'", memdisk.New(c.Random.Uint64()))
 				c.Run(5 * s)
 				word = control.Request{AbandonDisks: &m.Name}

@@ -57,7 +57,8 @@ func (c *cluster) excuseEpochsInDoubt() {
 	for _, id := range slices.Sorted(maps.Keys(c.view.Groups)) {
 		var from reading.Second // An epoch that was pending has no first second, but follows the earlier ones.
 		for _, e := range c.view.Groups[id].Epochs {
-			if from = max(from, e.First, e.Record.Second+1); !e.Fenced || e.Closed || e.End == 0 {
+			from = max(from, e.First, e.Record.Second+1)
+			if !e.Fenced || e.Closed || e.End == 0 {
 				continue
 			}
 			doubt := excuse{id, from, e.End, c.causeOfDoubt(&e)}

@@ -44,7 +44,8 @@ func readPair(p *wire.Pair) (messages []pairMessage) {
 			m.digests = append(m.digests, epoch.Hash(r.Bytes(uint32(len(epoch.Hash{})))))
 		}
 		for range m.Entries {
-			if m.entries = append(m.entries, wal.Entry{Second: r.Second(), Data: slices.Clone(r.Bytes(r.Uint32()))}); r.Failed {
+			m.entries = append(m.entries, wal.Entry{Second: r.Second(), Data: slices.Clone(r.Bytes(r.Uint32()))})
+			if r.Failed {
 				panic("the format of a pair's messages has changed")
 			}
 		}

@@ -112,7 +112,8 @@ func (c *cluster) disturbHistory() {
 	case c.healed || c.storeQuiet:
 		c.failing = false
 	case c.Chance(0.15):
-		if c.failing = !c.failing; c.failing {
+		c.failing = !c.failing
+		if c.failing {
 			c.tally["stores failed"]++
 		}
 		c.logf("the store fails: %v", c.failing)
@@ -237,7 +238,8 @@ func (c *cluster) auditSteps(q *query, r api.HistoryRequest, answers []api.Answe
 		if a.Status == api.Incomplete {
 			continue
 		}
-		if c.tally["steps of "+of]++; a.Observed < 1 {
+		c.tally["steps of "+of]++
+		if a.Observed < 1 {
 			c.tally["steps of "+of+" not fully observed"]++
 		}
 		if why := c.checkObserved(q, &a); why != "" {

@@ -189,7 +189,8 @@ func (c *cluster) foundAgain(first bool, but ...*machine) {
 	c.powerOff(c.machines...)
 	c.store.Rows, c.firstCluster = map[string][]byte{}, first
 	for _, m := range without(c.machines, but...) {
-		if m.cluster = ""; m.disk != nil {
+		m.cluster = ""
+		if m.disk != nil {
 			m.disk.Wipe()
 		}
 	}

@@ -36,12 +36,14 @@ func TestAMaskHoldsWhileAMergerIsCutOffFromTheCoordinators(t *testing.T) {
 		seen := 0
 		for _, sub := range c.subscribers {
 			for _, a := range sub.got[masked] {
-				if seen++; a.Status != api.Incomplete {
+				seen++
+				if a.Status != api.Incomplete {
 					c.violation("the masked window is %s", a.Status)
 				}
 			}
 			for _, a := range sub.got[unaffected] {
-				if seen++; a.Status == api.Incomplete || a.Status == api.Gap {
+				seen++
+				if a.Status == api.Incomplete || a.Status == api.Gap {
 					c.violation("another group's window is %s", a.Status)
 				}
 			}

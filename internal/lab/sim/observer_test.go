@@ -210,7 +210,8 @@ func seeShare(f *form.Frame, n int) seenShare {
 	for _, p := range f.Parts {
 		if p.Kind == form.Sketched && p.First <= n && n < p.End {
 			seen.known = false
-			if seen.counted = p.Summaries != nil; seen.counted {
+			seen.counted = p.Summaries != nil
+			if seen.counted {
 				seen.count += int(p.Summaries[n-p.First].Count)
 			}
 		}
@@ -383,7 +384,8 @@ func (c *cluster) withQueries(m *wire.ViewUpdate, to string) view.Update {
 	}
 	u.Queries.Put = map[string]*view.Query{}
 	for _, q := range c.pieces[to].queries {
-		if u.Queries.Put[q.ID] = q; q.IsTombstone() {
+		u.Queries.Put[q.ID] = q
+		if q.IsTombstone() {
 			delete(u.Queries.Put, q.ID)
 			u.Queries.Drop = append(u.Queries.Drop, q.ID)
 		}

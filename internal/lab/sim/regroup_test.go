@@ -148,7 +148,8 @@ func TestAMoveThatHasBegunEndsWithoutTheCoordinators(t *testing.T) {
 			c.calmly(func() {
 				struck := false
 				c.triggers = append(c.triggers, func(_, _ string, m wire.Message) bool {
-					if struck = releasesAShard(m); struck {
+					struck = releasesAShard(m)
+					if struck {
 						c.mayRegroup = false
 						c.later(3*c.Delay+20*ms, func() { c.inject(killRole, c.leader(), 25*s) })
 					}

@@ -84,7 +84,8 @@ func (c *cluster) oneAtATime() {
 		c.promptFrom = c.Millis()
 		c.promptWithin = 1500 * ms
 		if c.Chance(0.3) {
-			if f = crash; victim.self.Role != view.Station {
+			f = crash
+			if victim.self.Role != view.Station {
 				c.promptWithin = normalDelay + 150*ms
 			}
 		} else {
@@ -121,7 +122,8 @@ func (c *cluster) outage() {
 	c.expectOutage(members)
 	heal := c.powerOff(victims...)
 	c.Run(c.Between(8*s, 20*s))
-	if c.offlineUntil = min(c.offlineUntil, c.Millis()); forGood {
+	c.offlineUntil = min(c.offlineUntil, c.Millis())
+	if forGood {
 		c.abandon(victims...)
 		c.awaitTakeovers()
 	} else {

@@ -165,7 +165,8 @@ func TestGroupsMakeNoFramesForTheHoursThatAllClocksSkip(t *testing.T) {
 		c.skewStations(leap)
 		c.Run(30 * s)
 		r := c.freshReading()
-		if r.Time += leap.Milliseconds(); c.statusOf(r) != reading.Saved {
+		r.Time += leap.Milliseconds()
+		if c.statusOf(r) != reading.Saved {
 			c.violation("30 s after the clocks were set, nothing is saved")
 		}
 		if !c.view.Groups[c.city.Shard(0)].IsEmpty(skipped) {

@@ -290,7 +290,8 @@ func TestAStolenStationCannotHarmAGroupInWhichItHasNoSeat(t *testing.T) {
 	for name, coordinatorsDownFor := range map[string]time.Duration{"with coordinators": 0, "without": 15 * s} {
 		t.Run(name, func(t *testing.T) {
 			checkSeeds(t, 4, func(c *cluster) {
-				if c.replaceAfter = time.Minute; len(c.city.Stations) == city.GroupSize {
+				c.replaceAfter = time.Minute
+				if len(c.city.Stations) == city.GroupSize {
 					return
 				}
 				c.runScenario(func(c *cluster) {

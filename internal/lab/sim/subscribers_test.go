@@ -59,7 +59,8 @@ func (c *cluster) connect(sub *subscriber) {
 		sub.at.Do(func(node.Now) { old.Close() })
 	}
 	serving := slices.DeleteFunc(c.all(view.Gateway), func(m *machine) bool { return !c.serves(m) })
-	if sub.feed = nil; len(serving) == 0 {
+	sub.feed = nil
+	if len(serving) == 0 {
 		return
 	}
 	m := pick(c, serving...)
@@ -108,7 +109,8 @@ func (c *cluster) read(sub *subscriber) {
 			}
 			c.take(sub, q, a)
 		}
-		if sub.offset = sub.feed.Offset(now); n == len(events) {
+		sub.offset = sub.feed.Offset(now)
+		if n == len(events) {
 			c.After(c.Delay, func() { c.read(sub) })
 		}
 	})

@@ -163,7 +163,8 @@ func TestEveryGroupGoesOnAfterItsAutonomyWhoeverVanishes(t *testing.T) {
 		c.Run(time.Minute)
 		for cell := range grid.Cell(c.city.Grid.Cells()) {
 			r := c.freshReading()
-			if r.Position = c.pointIn(cell); c.statusOf(r) != reading.Saved {
+			r.Position = c.pointIn(cell)
+			if c.statusOf(r) != reading.Saved {
 				c.violation("group %d saves nothing", c.city.Shard(cell))
 			}
 		}

@@ -90,7 +90,8 @@ func (w *World) Run(d time.Duration) {
 		if e.at > w.now {
 			simultaneous = 0
 		}
-		if simultaneous++; simultaneous > maxSimultaneous {
+		simultaneous++
+		if simultaneous > maxSimultaneous {
 			panic("time stands still at " + w.now.String())
 		}
 		w.now = e.at

@@ -167,7 +167,8 @@ func (v *vehicle) move(roads *Roads, at rush, random *rand.Rand) {
 		case v.wait > 0:
 			v.wait, left = v.wait-left, left-v.wait
 		default:
-			if v.on, v.along = v.on.onward(random), 0; v.on != nil {
+			v.on, v.along = v.on.onward(random), 0
+			if v.on != nil {
 				v.mps, v.wait = v.on.cross(v.class, at, random)
 			}
 		}

@@ -43,7 +43,8 @@ func TestABusFollowsItsRouteAtTheSpeedAndHeadingThatItReports(t *testing.T) {
 			driven += streets.Distance(last, streets.Point{lon, lat})
 			reported += r.Speed.MPS()
 		}
-		if last = (streets.Point{lon, lat}); r.Speed == 0 {
+		last = (streets.Point{lon, lat})
+		if r.Speed == 0 {
 			standing++
 		}
 	}

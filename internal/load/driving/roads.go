@@ -93,7 +93,8 @@ func (s *segment) onward(random *rand.Rand) (chosen *segment) {
 	total := 0.0
 	for _, next := range s.next {
 		weight := next.weight / (30 + streets.Turn(s.bearing, next.bearing))
-		if total += weight; random.Float64()*total <= weight {
+		total += weight
+		if random.Float64()*total <= weight {
 			chosen = next
 		}
 	}

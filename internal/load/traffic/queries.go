@@ -129,7 +129,8 @@ func (m *Model) parameters(id string, n int, mix Mix, random *rand.Rand) Query {
 func (m *Model) class(n int, stride float64, percentages ...float64) int {
 	_, at := math.Modf(float64(mix(m.seed^math.Float64bits(stride))>>40)/(1<<24) + float64(n)*stride)
 	for i, percent := range percentages {
-		if at -= percent / 100; at < 0 {
+		at -= percent / 100
+		if at < 0 {
 			return i
 		}
 	}

@@ -43,7 +43,8 @@ func (s *segment) appendReadings(receptions []Reception, second reading.Second, 
 	index := (uint64(s.offset) + size - uint64(second)*uint64(lane.step)%size) % size
 	for i := range n {
 		vehicle := mix(lane.first + index + 1)
-		if index++; index == size {
+		index++
+		if index == size {
 			index = 0
 		}
 		positionHash := mix(vehicle ^ salt)
@@ -63,7 +64,8 @@ func (s *segment) appendReadings(receptions []Reception, second reading.Second, 
 		r.Position.X = s.from.X + int32((int64(s.along.X)*along+int64(s.across.X)*across)>>32)
 		r.Position.Y = s.from.Y + int32((int64(s.along.Y)*along+int64(s.across.Y)*across)>>32)
 		r.Speed = reading.Speed(speed)
-		if r.Attributes = 0; attributes {
+		r.Attributes = 0
+		if attributes {
 			r.Attributes = s.attributesOf(&r.Reading, speedHash)
 		}
 		r.Delay = uint16(positionHash >> 32 & 0xffff * (MaxDelay + 1) >> 16)

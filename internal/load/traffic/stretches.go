@@ -77,7 +77,8 @@ func (m *Model) RoadQuery(kind string, n int, mix Mix) Query {
 		Quantiles: []float64{0.5, 0.85}, Epsilon: 0.01, WidthM: math.Round(2.5 * laneWidth * m.plane.spacing),
 		Measures: api.Measures{Direction: api.Along, Weight: api.ByDistance, ThresholdsMPS: []float64{limit}},
 	}
-	if q.Window, q.Refresh = m.RoadTiming(n, mix); mix.Epsilon != nil {
+	q.Window, q.Refresh = m.RoadTiming(n, mix)
+	if mix.Epsilon != nil {
 		q.Epsilon = *mix.Epsilon
 	}
 	for _, at := range m.stretch(between(random, 100, 500), random) {

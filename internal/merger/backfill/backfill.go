@@ -115,7 +115,8 @@ func (b *Scheduler) Built(p *pending.Span) {
 		return
 	}
 	delete(b.rangeOf, p)
-	if r.unbuilt--; r.unbuilt == 0 {
+	r.unbuilt--
+	if r.unbuilt == 0 {
 		b.ranges[r.kind]--
 		b.changed = true
 	}
@@ -130,7 +131,8 @@ func (b *Scheduler) Advance(now node.Now, tick, wait bool, oldestRetained readin
 	if !wait || len(b.requests) >= minCrowding {
 		b.makeTasks()
 	}
-	if b.changed = wait; wait {
+	b.changed = wait
+	if wait {
 		return false
 	}
 	b.oldestRetained = oldestRetained
@@ -232,7 +234,8 @@ func (b *Scheduler) openSpans(now node.Now, r *openRange, past pending.Past, tas
 			var last timeline.Run
 			for last = range t.todo.Runs(start, to) {
 			}
-			if start = last.From; !last.Unknown {
+			start = last.From
+			if !last.Unknown {
 				lists = append(lists, t.queries)
 			}
 		}
@@ -258,7 +261,8 @@ func (b *Scheduler) rangeLimit(k kind) int {
 // other turn to the oldest that has under half as much left, so a long window does not make a burst of short ones late.
 // Questions have few seconds in common and would need a turn each, so they go newest first.
 func (b *Scheduler) nextTurn(tasks []*task) *task {
-	if b.turns++; b.turns%2 == 1 {
+	b.turns++
+	if b.turns%2 == 1 {
 		return tasks[0]
 	}
 	half := tasks[0].todo.Seconds() / 2
@@ -318,7 +322,8 @@ func (b *Scheduler) withRiders() []*task {
 	b.single = b.prune(b.single)
 	riders := slices.DeleteFunc(slices.Clone(b.single), (*task).isHeavy)
 	overlap := b.overlap(riders)
-	if b.sharing = len(b.scan) == 0 && len(riders) >= minRiders && (b.sharing || overlap); !b.sharing && !overlap && (len(b.scan) == 0 || len(riders) < minRiders) {
+	b.sharing = len(b.scan) == 0 && len(riders) >= minRiders && (b.sharing || overlap)
+	if !b.sharing && !overlap && (len(b.scan) == 0 || len(riders) < minRiders) {
 		return b.scan
 	}
 	slices.SortFunc(riders, byKey)

@@ -123,7 +123,8 @@ func (s *Scheduler) Overran(a *Account, after time.Duration) {
 // decide makes every change of service.
 func (s *Scheduler) decide(now reading.Second, a *Account, service answer.Service, shortage answer.Shortage) Decision {
 	d := Decision{a, a.service}
-	switch a.service = service; {
+	a.service = service
+	switch {
 	case service == answer.Suspended:
 		a.class, a.shortage, a.standsBy = suspended, shortage, s.mayStandBy(a, shortage)
 		a.reserved = max(a.reserved, a.needed)
@@ -237,7 +238,8 @@ func (s *Scheduler) place(used *load, q Review, c class) answer.Shortage {
 		room.bytes = max(room.bytes, sevenEighths(s.capacity.bytes+s.lent))
 	case claim == Added:
 	case claim == vouched || claim == Old && !s.overflowed: // Before the start it may have grown into the room that is kept for small queries.
-		if room = s.capacity; !s.overflowed {
+		room = s.capacity
+		if !s.overflowed {
 			room.bytes += s.lent
 		}
 	default: // Or it had its place first, and they have then filled that room.

@@ -22,7 +22,8 @@ func (m *memory) Large() bool { return m.fixed > 256<<10 }
 
 // Weighed notes the bytes that the query's readings take now, and would take with exactly one full window.
 func (a *Account) Weighed(held, whenFull int) {
-	if a.held, a.needed = held, a.indexes+max(held, whenFull); a.service != answer.Suspended {
+	a.held, a.needed = held, a.indexes+max(held, whenFull)
+	if a.service != answer.Suspended {
 		a.lasting = a.indexes + whenFull
 	}
 }

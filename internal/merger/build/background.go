@@ -200,7 +200,8 @@ func (b *Background) startJob(now node.Now, m method) bool {
 			i, _ := slices.BinarySearchFunc(b.queue, p, piece.compare)
 			b.queue = slices.Insert(b.queue, i, p)
 		}
-		if j.pieces = j.pieces[:done]; !b.gather(j) {
+		j.pieces = j.pieces[:done]
+		if !b.gather(j) {
 			b.built = append(b.built, j)
 			return
 		}

@@ -123,7 +123,8 @@ func (in *Increment) prepare(workers int, leaves func(*query.State) bool) {
 	parallel.Each(workers, len(in.Queries), func(i int) {
 		q, r := in.Queries[i], &in.Results[i]
 		in.prefetchAfter(i)
-		if r.Unusable = r.Unusable || leaves(q); !r.Unusable {
+		r.Unusable = r.Unusable || leaves(q)
+		if !r.Unusable {
 			r.Assign(q.Compiled, q.Account.Usual())
 			if len(in.Delayed) > 0 {
 				r.filing = q.FilingMode(in.first)
@@ -169,7 +170,8 @@ func (in *Increment) extract(wanted func(*query.State) bool) (extracted []*Incre
 func (in *Increment) Counted(remaining []*query.State) (all []*query.State, last bool) {
 	w := in.whole
 	w.remaining = append(w.remaining, remaining...)
-	if w.uncounted -= len(in.Queries); w.uncounted > 0 {
+	w.uncounted -= len(in.Queries)
+	if w.uncounted > 0 {
 		return nil, false
 	}
 	return w.remaining, true

@@ -42,15 +42,18 @@ func (b *sharedBuilder) stockOf(data *pending.Data) *stock {
 // arrange queues the increment of a span once its shares and its queries are in order of place.
 func (b *Background) arrange(now node.Now, in *Increment) {
 	m := pastStepped
-	if in.Timed = in.Pending.Priority == fetch.Live; in.Timed {
+	in.Timed = in.Pending.Priority == fetch.Live
+	if in.Timed {
 		m = stepped
 	}
-	if in.atOnce = min(neighbours, fewNeighbours+len(in.Queries)*neighbourBytes/(1+in.Bytes)); len(in.Queries) <= in.atOnce { // its one job does that
+	in.atOnce = min(neighbours, fewNeighbours+len(in.Queries)*neighbourBytes/(1+in.Bytes))
+	if len(in.Queries) <= in.atOnce { // its one job does that
 		b.insert(piece{in, m, 0, now.Mono})
 		return
 	}
 	b.env.Background(func() {
-		if in.stock = b.stock(&in.Data); m == pastStepped {
+		in.stock = b.stock(&in.Data)
+		if m == pastStepped {
 			in.Queries = query.ByNeighbourhood(in.Queries)
 		}
 	}, func(now node.Now) { b.insert(piece{in, m, 0, now.Mono}) })
@@ -60,7 +63,8 @@ func (b *sharedBuilder) prepareSpan(in *Increment) {
 	if in.stock == nil {
 		in.stock = b.stockOf(&in.Data)
 	}
-	if b.Share = 1; !in.Pending.Whole() {
+	b.Share = 1
+	if !in.Pending.Whole() {
 		b.Share = partShare
 	}
 	for i, q := range in.Queries {

@@ -166,10 +166,12 @@ func (c *Coverage) markReceived(home, i int, slots reading.Slots) {
 	if p.slots == nil {
 		p.slots = slices.Repeat([]reading.Slots{reading.AllSlots}, len(p.cells))
 	}
-	if p.slots[i] &^= slots; p.slots[i] != 0 {
+	p.slots[i] &^= slots
+	if p.slots[i] != 0 {
 		return
 	}
-	if p.open--; p.open == 0 {
+	p.open--
+	if p.open == 0 {
 		p.slots = nil
 		c.pending[home] = nil
 		c.open--

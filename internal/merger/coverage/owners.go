@@ -142,7 +142,8 @@ func (c *Coverage) Gaps(yield func(frame.Transfer) bool) {
 			missing := p.missing(i)
 			atHome := frame.Transfer{Cell: p.cells[i], Slots: reading.AllSlots, To: c.candidates(home).Likely}
 			for _, t := range append(slices.Clip(c.transfersOf(p.cells[i])), atHome) {
-				if t.Slots &= missing; t.Slots != 0 && !yield(t) {
+				t.Slots &= missing
+				if t.Slots != 0 && !yield(t) {
 					return
 				}
 				missing &^= t.Slots

@@ -47,7 +47,8 @@ func (c *Coverage) ObserveShare(f *frame.Frame, cell grid.Cell, slots reading.Sl
 	}
 	home, _ := c.territory.homeOf(cell)
 	u := c.unobservedAt(home)
-	if u.refused = append(u.refused, f.RefusedIn(cell)...); missed == 0 {
+	u.refused = append(u.refused, f.RefusedIn(cell)...)
+	if missed == 0 {
 		return
 	}
 	u.cells = append(u.cells, cell)

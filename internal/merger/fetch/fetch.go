@@ -212,7 +212,8 @@ func (f *Fetcher) serve(now node.Now, s *scheduler, open bool) {
 func (f *Fetcher) launch(now node.Now, q *queue) bool {
 	f.prune(now, q)
 	requests, next := q.choose(now)
-	if requests = slices.DeleteFunc(requests, func(r *pending) bool { return f.mayStillCome(now, q.group, r.Second()) }); len(requests) == 0 {
+	requests = slices.DeleteFunc(requests, func(r *pending) bool { return f.mayStillCome(now, q.group, r.Second()) })
+	if len(requests) == 0 {
 		return false
 	}
 	f.lastID++
@@ -222,7 +223,8 @@ func (f *Fetcher) launch(now node.Now, q *queue) bool {
 	if p := q.packingOf(requests[0]); p.form != view.Plain {
 		m.Form = p.form
 		m.ErrorBudget = p.errorBudget
-		if m.Orders = p.book.Orders(m.Cells); len(m.Orders) > limits.FetchOrdersBytes {
+		m.Orders = p.book.Orders(m.Cells)
+		if len(m.Orders) > limits.FetchOrdersBytes {
 			m.Orders = nil
 			m.Form = min(q.group.wanted.Form, view.Compact)
 		}
@@ -238,7 +240,8 @@ func (f *Fetcher) launch(now node.Now, q *queue) bool {
 				s.narrowFlights++
 			}
 			q.flight = &flight{id: m.ID, peer: peer, member: member, requests: requests, cells: m.Cells, deadline: now.Mono + q.priority.timeout(), narrow: q.group.narrow()}
-			if q.flight.idle = q.flight.narrow && f.isLost(now, q.group); q.flight.idle {
+			q.flight.idle = q.flight.narrow && f.isLost(now, q.group)
+			if q.flight.idle {
 				s.idleFlights++
 			}
 			f.flights[m.ID] = q

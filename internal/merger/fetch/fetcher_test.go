@@ -58,7 +58,8 @@ func newMembers(seconds reading.Second, has func(string, reading.Second) bool) *
 
 func (m *members) Send(to string, message wire.Message) bool {
 	f := *message.(*wire.FetchRequest)
-	if m.asked = append(m.asked, to); to == m.dead {
+	m.asked = append(m.asked, to)
+	if to == m.dead {
 		return true
 	}
 	m.replies = append(m.replies, func() {

@@ -67,7 +67,8 @@ func (f *Fetcher) Blocked(now node.Now, b *wire.Blocked) {
 	if g == nil {
 		return
 	}
-	if g.waitsUntil = now.Mono + 2*silence; !b.Persistent || now.Mono < f.forms.busyUntil {
+	g.waitsUntil = now.Mono + 2*silence
+	if !b.Persistent || now.Mono < f.forms.busyUntil {
 		return
 	}
 	g.form.blockedAt = now.Mono

@@ -164,7 +164,8 @@ func (f *Fetcher) groupsByMember(now node.Now) map[city.StationID][]*group {
 		if !g.subscribed {
 			g.lastDelivery = now.Mono
 		}
-		if g.subscribed = g.isWanted(now); g.subscribed {
+		g.subscribed = g.isWanted(now)
+		if g.subscribed {
 			f.count++
 			for _, member := range slices.Concat(g.members, g.leaving) {
 				wanted[member] = append(wanted[member], g)

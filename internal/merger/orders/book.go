@@ -83,8 +83,11 @@ func (b *Book) Remove(q *query.State) {
 	for home, needsAll := range q.Homes(b.territory) {
 		if n := b.homes[home]; !needsAll {
 			n.partial = slices.DeleteFunc(n.partial, func(other *query.State) bool { return other == q })
-		} else if n.bounds[q.PaneEpsilon]--; n.bounds[q.PaneEpsilon] == 0 {
-			delete(n.bounds, q.PaneEpsilon)
+		} else {
+			n.bounds[q.PaneEpsilon]--
+			if n.bounds[q.PaneEpsilon] == 0 {
+				delete(n.bounds, q.PaneEpsilon)
+			}
 		}
 	}
 }
@@ -142,7 +145,8 @@ func (b *Book) order(home city.StationID, unknown func(key uint64) bool) form.Or
 	o := form.Order{Home: home, Corners: form.CornersOf(&b.city.Grid, b.territory.CellsOf(home))}
 	o.Strictest = n.strictest()
 	for _, q := range n.partial {
-		if o.Keys = append(o.Keys, q.Key); unknown(q.Key) {
+		o.Keys = append(o.Keys, q.Key)
+		if unknown(q.Key) {
 			o.Define(&b.city.Grid, q.ForPanes())
 		}
 	}

@@ -138,7 +138,8 @@ func (o *Outbox) EndTrace(now node.Now) {
 func (o *Outbox) withTrace(now node.Now, a wire.Answers) wire.Answers {
 	if o.trace != nil {
 		a.Trace = new(*o.trace)
-		if a.Trace.Sent = now.Wall; o.Wall != nil {
+		a.Trace.Sent = now.Wall
+		if o.Wall != nil {
 			a.Trace.Sent = o.Wall()
 		}
 	}

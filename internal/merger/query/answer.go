@@ -16,7 +16,8 @@ import (
 // If the window is complete, Slide must have reached it.
 func (q *State) Answer(a *answer.Answer) {
 	a.Reset(q.Key, q.end)
-	if q.wasComplete = q.Complete(); q.wasComplete {
+	q.wasComplete = q.Complete()
+	if q.wasComplete {
 		q.answerComplete(a)
 		q.Account.CaughtUp()
 	} else {
@@ -57,7 +58,8 @@ func (q *State) answerComplete(a *answer.Answer) {
 		q.describeFleet(sum, a)
 		count = sum.Totals().Count
 	})
-	if a.MayGrow = !q.times.Final(q.end, q.Delay); a.Count > 0 {
+	a.MayGrow = !q.times.Final(q.end, q.Delay)
+	if a.Count > 0 {
 		q.describeFlow(&a.Flow)
 		if a.NeedsStop(q.Window) {
 			a.Flow.Stop = q.findStop(a.Flow.Fleet.Excess)
@@ -70,7 +72,8 @@ func (q *State) answerComplete(a *answer.Answer) {
 }
 
 func (q *State) answerLacking(a *answer.Answer) {
-	if a.Shortage = q.shortage(); a.Shortage != answer.NoShortage {
+	a.Shortage = q.shortage()
+	if a.Shortage != answer.NoShortage {
 		a.Status = answer.Skipped
 	} else {
 		q.answerIncomplete(a)

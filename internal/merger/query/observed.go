@@ -67,7 +67,8 @@ func (p *Part) Observed(from, to reading.Second) iter.Seq[ObservedRun] {
 				default:
 					run.To = min(run.To, refusals[0].second)
 				}
-				if at = run.To; !yield(run) {
+				at = run.To
+				if !yield(run) {
 					return
 				}
 			}

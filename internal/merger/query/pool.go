@@ -50,7 +50,8 @@ func (pool *panePool) release(p sketch.Pane) {
 	defer pool.mu.Unlock()
 	entry := pool.panes[p]
 	pool.held -= p.Size()
-	if entry.holders--; entry.holders > 0 {
+	entry.holders--
+	if entry.holders > 0 {
 		pool.panes[entry.pane] = entry
 	} else {
 		delete(pool.panes, p)
@@ -79,7 +80,8 @@ type subject struct {
 
 func (all subjects) add(q *State) {
 	s := all[q.Compiled.Subject()]
-	switch s.queries++; {
+	s.queries++
+	switch {
 	case s.queries == 1:
 		s.only = q
 	case s.pool == nil:
@@ -93,7 +95,8 @@ func (all subjects) add(q *State) {
 
 func (all subjects) remove(q *State) {
 	s := all[q.Compiled.Subject()]
-	if s.queries--; s.queries == 0 {
+	s.queries--
+	if s.queries == 0 {
 		delete(all, q.Compiled.Subject())
 	} else {
 		all[q.Compiled.Subject()] = s

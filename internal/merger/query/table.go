@@ -121,7 +121,8 @@ func (t *Table) Apply(changes view.Changes[string, *view.Query], leaving func(*S
 		leaving(q)
 		q.Finish()
 		t.subjects.remove(q)
-		if dropped = append(dropped, q); q.Owned {
+		dropped = append(dropped, q)
+		if q.Owned {
 			t.owned--
 		}
 	}
@@ -168,7 +169,8 @@ func (t *Table) Compile(env node.Env, workers int) {
 			if room.Load() < 0 {
 				return
 			}
-			if compiled[i] = t.compile(rows[i]); compiled[i] != nil {
+			compiled[i] = t.compile(rows[i])
+			if compiled[i] != nil {
 				room.Add(-int64(compiled[i].fixedSize()))
 			}
 		})
@@ -227,7 +229,8 @@ func (t *Table) Admit(cluster *view.Cluster, newest reading.Second, millis int64
 			t.initial = append(t.initial, q)
 		}
 	}
-	if t.compiled = t.compiled[n:]; len(t.compiled) == 0 {
+	t.compiled = t.compiled[n:]
+	if len(t.compiled) == 0 {
 		t.compiled, t.loaded = nil, true
 		t.counted.moveOn(&t.inCompiled)
 	}
@@ -281,7 +284,8 @@ func (t *Table) Progress(from, to reading.Second, filling func() bool) (owned, b
 			waiting = append(waiting, q)
 		}
 	}
-	if t.initial = append(t.initial[:n], waiting...); len(t.initial) == 0 {
+	t.initial = append(t.initial[:n], waiting...)
+	if len(t.initial) == 0 {
 		t.initial = nil
 	}
 	return t.owned, len(t.initial)

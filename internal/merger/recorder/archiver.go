@@ -221,7 +221,8 @@ func (a *Archiver) read(now node.Now, p *piece) {
 	a.Source.Read(now, source.Request{Extent: p.Extent, Priority: fetch.Bulk, Patience: readPatience}, func(now node.Now, r source.Result) {
 		p.busy, p.unheard, p.mayCome = false, r.Unheard, r.MayCome
 		p.whole = p.whole || r.Complete()
-		if p.lostAt = cmp.Or(p.lostAt, a.newest); r.Complete() || len(r.Unheard) > 0 || r.MayCome {
+		p.lostAt = cmp.Or(p.lostAt, a.newest)
+		if r.Complete() || len(r.Unheard) > 0 || r.MayCome {
 			p.lostAt = 0
 		}
 		switch {
@@ -278,7 +279,8 @@ func (a *Archiver) write(p *piece) {
 	block, store := p.block, a.wayToStore(p)
 	var err error
 	a.Env.Background(func() { err = store(context.Background(), block) }, func(now node.Now) {
-		if p.busy = false; err == nil {
+		p.busy = false
+		if err == nil {
 			a.drop(p)
 		}
 		a.noteStore(err)

@@ -99,7 +99,8 @@ func (r *Recorder) tickBacklog() {
 		b.first = b.from
 	}
 	storeAway := r.failure != nil || r.storeIsSlow()
-	if b.seconds++; cluster.Recorded > b.from || storeAway {
+	b.seconds++
+	if cluster.Recorded > b.from || storeAway {
 		b.moveTo(cluster.Recorded)
 	}
 	if storeAway && r.Queries.Loaded() && r.compiling+len(r.departed) == 0 && !slices.ContainsFunc(r.Queries.All(), isRecorded) { // No check can tell that nothing is missing.

@@ -42,7 +42,8 @@ func (r *Recorder) find(key uint64) (*query.State, *lane) {
 
 // begin takes the span of the next remake, which is empty if no row is wanted.
 func (l *lane) begin(m *remake) {
-	if l.toRemake = m; len(m.queries) == 0 {
+	l.toRemake = m
+	if len(m.queries) == 0 {
 		l.behind = 0
 	} else {
 		l.behind = max(l.behind, 0) - int(m.to-m.from)

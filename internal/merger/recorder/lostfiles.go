@@ -26,7 +26,8 @@ func (a *Archiver) searchForLost(now node.Now) {
 	a.searching = true
 	span := archive.Rewritable{From: from, To: cluster.Archived, Expiring: from + 2*pause + a.length, Held: a.held()}
 	a.Env.Background(func() { gaps, _ = a.scrubber.Gaps(context.Background(), a.Homes, span) }, func(now node.Now) { // Writing reports a store that fails.
-		if a.searching, a.searchedAt = false, a.newest; len(gaps) > 0 {
+		a.searching, a.searchedAt = false, a.newest
+		if len(gaps) > 0 {
 			a.Log.Error("the store lacks files of the archive; older ones may be lost for good", "station", gaps[0].Home, "from", gaps[0].From, "gaps", len(gaps))
 		}
 		for _, rest := range gaps {

@@ -138,7 +138,8 @@ func (r *Recorder) Tick(newest reading.Second) {
 
 // enqueue drops the bins if the queue is full. They are the newest, which the stations will have longest.
 func (r *Recorder) enqueue(bins []query.Bin) {
-	if bins, r.lastBins = append(bins, r.lastBins...), nil; len(bins) > 0 && r.HasRoom() {
+	bins, r.lastBins = append(bins, r.lastBins...), nil
+	if len(bins) > 0 && r.HasRoom() {
 		r.queue = append(r.queue, newBatch(r.newest, bins))
 	}
 }

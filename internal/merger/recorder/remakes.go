@@ -166,13 +166,15 @@ func (r *Recorder) isLive(q *query.State) bool {
 func (r *Recorder) nextRemake(l *lane, wanted iter.Seq2[*query.State, history.Row]) *remake {
 	oldest, next := query.LastSecond, query.LastSecond
 	for _, row := range wanted {
-		if oldest = min(oldest, row.Arrival); l.remadeTo <= row.Arrival && row.Arrival < l.remakesEnd {
+		oldest = min(oldest, row.Arrival)
+		if l.remadeTo <= row.Arrival && row.Arrival < l.remakesEnd {
 			next = min(next, row.Arrival)
 		}
 	}
 	m := &remake{from: next, gaps: map[past.Extent]*past.Block{}, awaited: map[city.StationID]string{}}
 	if next == query.LastSecond {
-		if m.from, l.remakesEnd = oldest, r.newest; !l.isSlow {
+		m.from, l.remakesEnd = oldest, r.newest
+		if !l.isSlow {
 			r.backlog.rounds++
 		}
 	}
@@ -210,7 +212,8 @@ func (m *remake) prepare(c *city.City, everywhere *coverage.Territory) {
 	m.book, m.touched = orders.NewBook(c, everywhere), map[city.StationID][]touch{}
 	rows, compiled := make([]*view.Query, len(m.queries)), make([]*pane.Query, len(m.queries))
 	for i, q := range m.queries {
-		if q = q.Outline(); m.lane.isSlow || q.Compiled == nil {
+		q = q.Outline()
+		if m.lane.isSlow || q.Compiled == nil {
 			q.Compiled = pane.Compile(&c.Grid, q.ForPanes(), nil)
 		}
 		if m.lane.isSlow {
@@ -268,7 +271,8 @@ func (r *Recorder) advanceRemake(now node.Now, m *remake) {
 			bins = m.bins()
 		}
 	}, func(now node.Now) {
-		if m.summing = false; last {
+		m.summing = false
+		if last {
 			r.backlog.noteAwaited(m)
 			m.lane.remake, m.lane.remade, m.lane.remadeOf = nil, bins, m.rows
 			if len(bins) == 0 { // Otherwise the next piece follows once they are written.

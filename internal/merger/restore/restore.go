@@ -85,7 +85,8 @@ func (r *Restorer) Advance(now node.Now, partner string, alive bool) {
 	for len(r.waiting) > 0 && len(r.requests) < requestsAtOnce {
 		n := min(len(r.waiting), requestKeys)
 		r.requests = append(r.requests, request{needs: r.waiting[:n]})
-		if r.waiting = r.waiting[n:]; len(r.waiting) == 0 {
+		r.waiting = r.waiting[n:]
+		if len(r.waiting) == 0 {
 			r.waiting = nil
 		}
 	}
@@ -138,7 +139,8 @@ func (r *Restorer) Receive(now node.Now, m *wire.WindowsReply) (changed []*query
 		return nil, nil
 	}
 	needs := r.requests[at].needs[:len(m.Queries)]
-	if r.requests[at] = (request{needs: r.requests[at].needs[len(needs):]}); len(r.requests[at].needs) == 0 {
+	r.requests[at] = (request{needs: r.requests[at].needs[len(needs):]})
+	if len(r.requests[at].needs) == 0 {
 		r.requests = slices.Delete(r.requests, at, at+1)
 	}
 	r.heard, r.copied = now.Mono, r.copied+len(needs)

@@ -141,7 +141,8 @@ func (n *need) takePart(now node.Now, f *form.Frame, part *form.Part) {
 }
 
 func (n *need) progress(now node.Now) {
-	if n.job.progressAt = now.Mono; n.coverage.Complete() {
+	n.job.progressAt = now.Mono
+	if n.coverage.Complete() {
 		n.job.open--
 	}
 }

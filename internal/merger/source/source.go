@@ -220,7 +220,8 @@ func (s *Source) EndAll() { s.endJobs(func(*job) bool { return true }) }
 
 func (s *Source) endJobs(over func(*job) bool) {
 	s.jobs = slices.DeleteFunc(s.jobs, func(j *job) bool {
-		if j.ended = over(j); j.ended {
+		j.ended = over(j)
+		if j.ended {
 			r := Result{Unheard: s.unheard(j), MayCome: s.mayCome(j), GivenUp: j.open > 0 && s.lacksOnlyGivenUp(j)}
 			for n := range j.unmet {
 				n.oldestMissing = s.oldestMissing(n)

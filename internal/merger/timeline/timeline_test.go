@@ -27,7 +27,8 @@ func TestRunsAgreeWithATableOfSeconds(t *testing.T) {
 			line.Set(from, to, missing)
 		}
 		for s := from; s < to; s++ {
-			if table[s] = missing; action < 4 {
+			table[s] = missing
+			if action < 4 {
 				delete(table, s)
 			}
 		}

@@ -74,7 +74,8 @@ func (p *Packed) Next(rest []byte) ([]byte, error) {
 	if header&keyIsStep != 0 {
 		key = p.Query + (key>>1 ^ -(key & 1))
 	}
-	if p.Query = key; header&endRepeats == 0 {
+	p.Query = key
+	if header&endRepeats == 0 {
 		p.End = reading.Second(r.number())
 	}
 	length := header >> headerBits
@@ -106,7 +107,8 @@ func (a *Answer) flags() (flags byte) {
 
 func (a *Answer) appendFigures(b []byte) []byte {
 	flags := a.flags()
-	if b = append(b, byte(a.Status)|flags); flags&hasObservation != 0 {
+	b = append(b, byte(a.Status)|flags)
+	if flags&hasObservation != 0 {
 		b = binary.AppendUvarint(b, uint64(Unobserved(a.Observed)))
 		b = binary.AppendUvarint(binary.AppendUvarint(b, a.Refused), uint64(a.SilentStations))
 		b = binary.AppendUvarint(binary.AppendUvarint(b, a.Unjudged.Heading), a.Unjudged.Class)
@@ -186,7 +188,8 @@ func (r *reader) flow() Flow {
 func (a *Answer) appendSpeeds(b []byte, flags byte) []byte {
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(a.Mean)), uint64(len(a.Values)))
 	for _, v := range a.Values {
-		if b = le.AppendUint16(b, uint16(v.Speed)); flags&hasError != 0 {
+		b = le.AppendUint16(b, uint16(v.Speed))
+		if flags&hasError != 0 {
 			b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(v.Speed-v.Low)), uint64(v.High-v.Speed))
 		}
 	}
@@ -207,7 +210,8 @@ func (p *Packed) Unpack(a *Answer) error {
 	r := reader{rest: p.Figures}
 	a.Reset(p.Query, p.End)
 	flags := r.take(1)[0]
-	if a.Status, a.MayGrow = Status(flags&statusMask), flags&mayGrow != 0; a.Complete() {
+	a.Status, a.MayGrow = Status(flags&statusMask), flags&mayGrow != 0
+	if a.Complete() {
 		a.Observed = 1
 	}
 	if flags&hasObservation != 0 {

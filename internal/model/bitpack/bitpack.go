@@ -65,7 +65,8 @@ func widest(values []uint32) uint {
 
 // bestWidth returns the width that gives the shortest column, by an estimate, and how many values do not fit it.
 func bestWidth(values []uint32) (width uint, exceptions int) {
-	if width = widest(values); width == 0 {
+	width = widest(values)
+	if width == 0 {
 		return 0, 0
 	}
 	// Adjacent values often have the same bit length. With four histograms, the CPU need not wait for one increment before the next.

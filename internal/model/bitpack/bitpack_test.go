@@ -56,7 +56,8 @@ func TestARankedColumnIsReadBackWhateverItsValuesSizes(t *testing.T) {
 	for range 3000 {
 		values, usual, rare := make([]uint32, random.IntN(1<<random.IntN(12))), random.IntN(RankedBits+1), 1<<random.IntN(10)
 		for i := range values {
-			if values[i] = random.Uint32N(1 << usual); random.IntN(rare) == 0 {
+			values[i] = random.Uint32N(1 << usual)
+			if random.IntN(rare) == 0 {
 				values[i] = 1<<random.IntN(RankedBits+1) - 1
 			}
 		}

@@ -107,7 +107,8 @@ func (r *Reader) Ranked(values []uint32) {
 	var shapes [16]shape
 	for rank := range shapes {
 		s := &shapes[rank]
-		if s.size, s.mask = uint32(rank+1+RankedBits), 1<<RankedBits-1; rank < len(ranked) {
+		s.size, s.mask = uint32(rank+1+RankedBits), 1<<RankedBits-1
+		if rank < len(ranked) {
 			s.top = 1 << ranked[rank] >> 1
 			s.size, s.mask = uint32(rank)+uint32(max(ranked[rank], 1)), max(s.top, 1)-1
 		}

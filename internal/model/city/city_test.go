@@ -58,7 +58,8 @@ func TestEveryCellHasExactlyOneHome(t *testing.T) {
 	claimed := 0
 	for _, s := range c.Stations {
 		for _, cell := range c.CellsOf(s.ID) {
-			if claimed++; c.Shard(cell) != s.ID {
+			claimed++
+			if c.Shard(cell) != s.ID {
 				t.Fatalf("station %d claims cell %d, whose home is %d", s.ID, cell, c.Shard(cell))
 			}
 		}

@@ -63,7 +63,8 @@ func (c *City) CellsOf(id ShardID) []grid.Cell {
 		if c.homes.distance(closer, bounds) < c.homes.distance(own, bounds) {
 			continue
 		}
-		if closer = c.homes.nearest(bounds); closer == own {
+		closer = c.homes.nearest(bounds)
+		if closer == own {
 			cells = append(cells, cell)
 		}
 	}

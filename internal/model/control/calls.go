@@ -66,7 +66,8 @@ func (c *Client) ReplaceQueries(ctx context.Context, queries []view.Query, ends 
 func batchLength(queries []view.Query) int {
 	size := 0
 	for i := range queries {
-		if size += Size(&queries[i]); size > 1<<20 {
+		size += Size(&queries[i])
+		if size > 1<<20 {
 			return max(i, 1)
 		}
 	}

@@ -33,7 +33,8 @@ func (e *Epoch) Preserve(replies []Reply) (changed bool) {
 			continue
 		}
 		w := &witnesses[seat]
-		if w.Heard = true; t.Position.Compare(w.Position) > 0 {
+		w.Heard = true
+		if t.Position.Compare(w.Position) > 0 {
 			w.Position = t.Position
 		}
 		if at := t.Framed.Second; at > w.Framed.Second && e.holds(at) && at == e.within(at) {
@@ -62,7 +63,8 @@ func (e *Epoch) Preserve(replies []Reply) (changed bool) {
 
 // Disbelieve drops what the row remembers of a seat, and says whether that changed the row.
 func (e *Epoch) Disbelieve(seat int) (changed bool) {
-	if changed = seat < len(e.Witnesses) && e.Witnesses[seat].Heard; changed {
+	changed = seat < len(e.Witnesses) && e.Witnesses[seat].Heard
+	if changed {
 		e.Witnesses = slices.Clone(e.Witnesses)
 		e.Witnesses[seat] = Witness{}
 	}
@@ -104,7 +106,8 @@ func (e *Epoch) recall(all []testimony) {
 		if !w.Heard || t.counts() || hadLog && !slices.ContainsFunc(all, standsIn) {
 			continue
 		}
-		if t.Evidence, t.disk, t.replied = new(Evidence), true, true; !hadLog && !e.mayChoose(*t) {
+		t.Evidence, t.disk, t.replied = new(Evidence), true, true
+		if !hadLog && !e.mayChoose(*t) {
 			t.log = t.Evidence // Perhaps no member logged anything.
 		}
 	}

@@ -121,7 +121,8 @@ func TestTheRecordNeedsTwoMembersAlike(t *testing.T) {
 	if e.Advance(all, 200) {
 		t.Errorf("recorded %v", e.Record)
 	}
-	if e.End = 56; !e.Advance(append(all, report(1, 2, link)), 200) || e.Record != link || !e.Closed {
+	e.End = 56
+	if !e.Advance(append(all, report(1, 2, link)), 200) || e.Record != link || !e.Closed {
 		t.Errorf("recorded %v, closed %v", e.Record, e.Closed)
 	}
 }

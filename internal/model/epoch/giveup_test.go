@@ -65,7 +65,8 @@ func TestAReachIsRenewedWhileItIsWantedAndThenRunsOut(t *testing.T) {
 			t.Errorf("in second %d the reach is %d, not %d", arrival, got, want)
 		}
 	}
-	if e.Frozen = true; e.Extend(wanting(3000), 500) {
+	e.Frozen = true
+	if e.Extend(wanting(3000), 500) {
 		t.Error("a frozen epoch's reach was extended")
 	}
 }

@@ -134,7 +134,8 @@ func (e *Epoch) Advance(replies []Reply, long reading.Second) (changed bool) {
 		}
 		for _, l := range r.Links {
 			alike := seats[l]&^(1<<seat) != 0
-			if seats[l] |= 1 << seat; alike && l.Second > e.Record.Second && e.holds(l.Second) && l.Second <= long {
+			seats[l] |= 1 << seat
+			if alike && l.Second > e.Record.Second && e.holds(l.Second) && l.Second <= long {
 				e.Record = l
 			}
 		}
@@ -177,7 +178,8 @@ func (e *Epoch) testimonies(replies []Reply) []testimony {
 		if all[seat].Evidence == nil || all[seat].Evidence == r.Evidence {
 			all[seat].log = r.Evidence
 		}
-		if all[seat].replied = true; all[seat].Evidence == r.Evidence {
+		all[seat].replied = true
+		if all[seat].Evidence == r.Evidence {
 			all[seat].knownForMS = r.KnownForMS
 		}
 	}

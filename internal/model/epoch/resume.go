@@ -92,10 +92,12 @@ func (e *Epoch) resume(replies []Reply, holders [Copies]Process, sealed Link) {
 	for seat, p := range members {
 		r.Joined[seat] = p != e.Members[seat] || e.HasJoined(p)
 	}
-	if e.First = c.First; sealed.Second >= c.First {
+	e.First = c.First
+	if sealed.Second >= c.First {
 		e.Record = sealed
 	}
-	if e.Ending = c.End != 0; e.Ending {
+	e.Ending = c.End != 0
+	if e.Ending {
 		e.End = min(cmp.Or(e.End, c.End), c.End)
 	}
 	e.Members, e.Resumed, e.Frozen, e.Fenced, e.Lost = members, r, false, false, false

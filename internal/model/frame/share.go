@@ -130,7 +130,8 @@ func (s *Share) Without(earlier *Share) (rest Share, ok bool) {
 	next := 0
 	for i := 0; i < len(s.Speeds); i++ {
 		alike := s.alike(i, earlier, next)
-		if i, next = i+alike, next+alike; i < len(s.Speeds) {
+		i, next = i+alike, next+alike
+		if i < len(s.Speeds) {
 			rest.appendRun(s, i, i+1)
 		}
 	}

@@ -93,7 +93,8 @@ func (s Set) All() iter.Seq2[string, string] {
 		for rest := s.text.Value(); rest != ""; {
 			var name, value string
 			name, rest, _ = strings.Cut(rest, "\x00")
-			if value, rest, _ = strings.Cut(rest, "\x00"); !yield(name, value) {
+			value, rest, _ = strings.Cut(rest, "\x00")
+			if !yield(name, value) {
 				return
 			}
 		}

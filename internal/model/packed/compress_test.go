@@ -24,7 +24,8 @@ func anyBatches(g *grid.Grid, random *rand.Rand, second reading.Second) (all []B
 				r.Vehicle *= 0x9e3779b97f4a7c15
 			}
 			draw := rand.NewPCG(r.Vehicle, random.Uint64N(r.Vehicle%16+1)).Uint64()
-			if r.Fields = draw ^ random.Uint64N(2)*(draw&speedMask); !wild || draw%50 > 0 {
+			r.Fields = draw ^ random.Uint64N(2)*(draw&speedMask)
+			if !wild || draw%50 > 0 {
 				x, y := draw>>XShift%uint64(g.Width), draw>>YShift%uint64(g.Height)
 				r.Fields = r.Fields&^((1<<32-1)<<YShift) | x<<XShift | y<<YShift
 			}
@@ -91,7 +92,8 @@ func TestTheFirstCopyOfAnyRecordIsDecodedExactlyAndNoRepeatIsCalledDistinct(t *t
 			compressed, blocks := encode(e, got, given...)
 			var promised []byte
 			for _, block := range blocks {
-				if promised = append(promised, block.Batches...); got.add(block.Batches) > 0 && block.Distinct {
+				promised = append(promised, block.Batches...)
+				if got.add(block.Batches) > 0 && block.Distinct {
 					t.Fatal("a block with repeats is called distinct")
 				} else if block.Distinct {
 					distinct++
@@ -180,7 +182,8 @@ func TestEveryDelayedRecordIsDecodedWithItsAge(t *testing.T) {
 		for b, rest, err := CutBatch(batches); err == nil; b, rest, err = CutBatch(rest) {
 			for r, age := range b.Aged() {
 				key := aged{b.Block(), r, b.Second() - reading.Second(age)}
-				if counts[key] += by; counts[key] == 0 {
+				counts[key] += by
+				if counts[key] == 0 {
 					delete(counts, key)
 				}
 			}
@@ -189,7 +192,8 @@ func TestEveryDelayedRecordIsDecodedWithItsAge(t *testing.T) {
 	random, g := rand.New(rand.NewPCG(1, 2)), &grid.Grid{Width: 8984, Height: 15031}
 	e, d, second := NewEncoder(g), NewDecoder(g), reading.Second(100_000)
 	for range 600 {
-		if second += reading.Second(random.IntN(2)); random.IntN(20) == 0 {
+		second += reading.Second(random.IntN(2))
+		if random.IntN(20) == 0 {
 			second++
 			e.Reset()
 		}

@@ -60,7 +60,8 @@ func (d *Decoder) Append(dst, compressed []byte, second reading.Second, limit in
 				place += uint64(gap)
 				s.chunk[gapColumn][i] = uint32(place)
 			}
-			if known += n; length > chunkLen || known > countMask || place >= uint64(len(kept.latest)) {
+			known += n
+			if length > chunkLen || known > countMask || place >= uint64(len(kept.latest)) {
 				return nil, bitpack.ErrMalformed
 			}
 			dst = d.appendRows(dst, &s.chunk, n, size, kept, uint32(second))

@@ -199,7 +199,8 @@ func encodeKnown[R row](j *job, rows []R) (known int, news []R) {
 		if span := len(part) * len(j.vehicles) / len(rows); span < 16*len(part) { // that these rows will about cover
 			Warm(j.vehicles[place:min(int(place)+span, len(j.vehicles))])
 		}
-		if place = findPlaces(j.vehicles, part, places, place); int(place-places[0]) < 16*len(part) {
+		place = findPlaces(j.vehicles, part, places, place)
+		if int(place-places[0]) < 16*len(part) {
 			Warm(j.latest[places[0]:place])
 		}
 		n := 0
@@ -265,7 +266,8 @@ func repeats[R row](j *job, l *latest, before []R, r *R) bool {
 	if endsWith(j, before, r) || isLatest(j, l, before, r) {
 		return true
 	}
-	if j.searches--; j.searches < 0 {
+	j.searches--
+	if j.searches < 0 {
 		j.Distinct = false
 	} else if j.encoded(j.batches[0].Block(), Record{Vehicle: vehicleOf(r), Fields: fieldsOf(r)}) {
 		return true
@@ -312,7 +314,8 @@ func takeDifferences[R row](c *chunk, kept []latest, rows []R, size cellSize, se
 		moves := uint32(-int32(speed) >> 31) // all ones or none, since a branch would often be mispredicted
 		change := (speed - uint32(l.speed)) & moves
 		c[speedColumn][i] = bitpack.Zigzag(change) - moves
-		if l.speed += uint16(change); sizeOf[R]() > RecordSize {
+		l.speed += uint16(change)
+		if sizeOf[R]() > RecordSize {
 			is := attributesOf(&rows[i])
 			c[headingColumn][i] = bitpack.Zigzag(uint32(is>>reading.ClassBits) - uint32(l.attributes>>reading.ClassBits))
 			c[classColumn][i], l.attributes = uint32(is.Class()^l.attributes.Class()), is

@@ -76,7 +76,8 @@ func FuzzUnpack(f *testing.F) {
 		if first.UnmarshalBinary(page) != nil {
 			return
 		}
-		if page, _ = first.MarshalBinary(); again.UnmarshalBinary(page) != nil || len(again) != len(first) {
+		page, _ = first.MarshalBinary()
+		if again.UnmarshalBinary(page) != nil || len(again) != len(first) {
 			t.Errorf("%d queries came back as %d", len(first), len(again))
 		}
 	})

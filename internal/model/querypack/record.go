@@ -94,7 +94,8 @@ func (c *coder) lines(lines *[][]grid.Point, last *grid.Point) {
 			east, north := p.X-last.X, p.Y-last.Y
 			number(c, &east)
 			number(c, &north)
-			if last.X, last.Y = last.X+east, last.Y+north; c.reading {
+			last.X, last.Y = last.X+east, last.Y+north
+			if c.reading {
 				line[j] = *last
 			}
 		}

@@ -122,7 +122,8 @@ func (s Status) Plain() Status {
 var statusNames = [...]string{"saved", "late", "early", "invalid", "unknown", "expired", "shed"}
 
 func (s Status) String() string {
-	if s = s.Plain(); int(s) < len(statusNames) {
+	s = s.Plain()
+	if int(s) < len(statusNames) {
 		return statusNames[s]
 	}
 	return "status " + strconv.Itoa(int(s))

@@ -7,7 +7,8 @@ func TestARangeHasTheSectorsOfItsHeadingsAndNoOthers(t *testing.T) {
 		var want Sectors
 		for last := first; last < first+360; last++ {
 			r := HeadingsOf(first, last)
-			if want |= 1 << r.Last.Sector(); r.Sectors() != want {
+			want |= 1 << r.Last.Sector()
+			if r.Sectors() != want {
 				t.Fatalf("from %d to %d has the sectors %016b, and not %016b", first, last, r.Sectors(), want)
 			}
 		}

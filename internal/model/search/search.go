@@ -55,7 +55,8 @@ func (p Prefix) Begins(folded string) bool {
 		if word != p[0] {
 			return false
 		}
-		if p = p[1:]; len(p) == 0 {
+		p = p[1:]
+		if len(p) == 0 {
 			return true
 		}
 	}

@@ -51,7 +51,8 @@ func TestAThinnedFeedIsEqualAndARepeatLosesNoInterval(t *testing.T) {
 	kept := thinner.Keep(slices.Clone(all), noonMS)
 	counts, seconds := map[uint64]int{}, map[reading.Second]bool{}
 	for _, r := range kept {
-		if counts[r.Vehicle]++; r.Vehicle%7 == 0 {
+		counts[r.Vehicle]++
+		if r.Vehicle%7 == 0 {
 			seconds[r.Second()%30] = true
 		}
 	}

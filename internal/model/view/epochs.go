@@ -58,7 +58,8 @@ func (g Group) Frameless(yield func(Span) bool) {
 		if from != 0 && from < e.First && !yield(Span{From: from, Through: e.First - 1}) {
 			return
 		}
-		if from = max(from, e.First, e.Record.Second+1); e.Closed && from > 1 && from < e.End && !yield(Span{From: from, Through: e.End - 1}) {
+		from = max(from, e.First, e.Record.Second+1)
+		if e.Closed && from > 1 && from < e.End && !yield(Span{From: from, Through: e.End - 1}) {
 			return
 		}
 		from = max(from, e.End)

@@ -92,7 +92,8 @@ func (v *View) EndOfStop(from reading.Second) reading.Second {
 				own = outage.Through + 1
 			}
 		}
-		if end = min(end, own); end == from {
+		end = min(end, own)
+		if end == from {
 			break
 		}
 	}

@@ -50,7 +50,8 @@ func (m Masks) With(span Span, masked bool) Masks {
 	if slices.Equal(spans, m.Spans) {
 		return m
 	}
-	if m.Spans, m.Changes = spans, m.Changes+1; !masked {
+	m.Spans, m.Changes = spans, m.Changes+1
+	if !masked {
 		m.Lifts = append(slices.Clone(m.Lifts), Lift{span, m.Changes})
 	}
 	if l := m.Lifts; len(l) > maxLifts {

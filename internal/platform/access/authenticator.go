@@ -76,7 +76,8 @@ func (a *Authenticator) stateChanged(conn net.Conn, state http.ConnState) {
 	if found, ok := a.conns.LoadAndDelete(conn); ok {
 		c := found.(*connState)
 		c.socket.stopCounting()
-		if c.hijacked = state == http.StateHijacked; !c.hijacked {
+		c.hijacked = state == http.StateHijacked
+		if !c.hijacked {
 			c.leave()
 		}
 	}

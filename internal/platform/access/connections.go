@@ -153,7 +153,8 @@ func (c *connectionPool) remove(p *Principal, element *list.Element) *place {
 	if places.Len() == 1 {
 		delete(c.byToken, p)
 	}
-	if c.open--; element.Value.(*place).polled {
+	c.open--
+	if element.Value.(*place).polled {
 		c.polled--
 	}
 	return places.Remove(element).(*place)

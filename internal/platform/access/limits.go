@@ -72,7 +72,8 @@ func (m *meter) spend(now time.Time, amount int, tolerated time.Duration) (befor
 	if earliest := now.Add(-m.burst); m.freeAt.Before(earliest) {
 		m.freeAt = earliest
 	}
-	if before = m.freeAt.Sub(now); before <= tolerated {
+	before = m.freeAt.Sub(now)
+	if before <= tolerated {
 		m.freeAt = m.freeAt.Add(time.Duration(min(float64(amount)/m.perSecond, maxPenalty.Seconds()) * float64(time.Second)))
 	}
 	return before, m.freeAt.Sub(now)

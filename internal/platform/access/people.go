@@ -31,7 +31,8 @@ func Revoke(person string, records map[string][]byte) map[string][]byte {
 		if !IsRecord(key) || !bytes.Contains(text, quoted) || json.Unmarshal(text, &r) != nil || !r.EndsWith(person) {
 			continue
 		}
-		if left[key] = nil; RightsOf(r.Rights)&Send != 0 {
+		left[key] = nil
+		if RightsOf(r.Rights)&Send != 0 {
 			r.Rights = Send.Names()
 			left[key], _ = json.Marshal(r)
 		}

@@ -110,7 +110,8 @@ func (c *Merger) beginPeriod(now node.Now, offset, previous int64) {
 // But a close settles all the seconds that were open, so after a power cut no frame is delivered for a whole grace.
 // If that is long, the first estimate is the stations' time, provided that the other two clocks agree with it.
 func (c *Merger) Told(now node.Now, stations, centre int64) {
-	if c.centre = centre - now.Mono.Milliseconds(); stations != 0 {
+	c.centre = centre - now.Mono.Milliseconds()
+	if stations != 0 {
 		c.told = stations - now.Mono.Milliseconds()
 	}
 	if !c.known && c.Schedule.First() > longGrace && stations != 0 && Agree(stations, centre) && Agree(stations, now.Wall) {
@@ -142,7 +143,8 @@ func (c *Merger) majority(now node.Now, groups int, holds func(seal) bool) bool 
 	live, agreeing := 0, 0
 	for _, s := range c.seals {
 		if now.Mono-s.at < frameInterval {
-			if live++; holds(s) {
+			live++
+			if holds(s) {
 				agreeing++
 			}
 		}

@@ -16,7 +16,8 @@ type Mark struct {
 // as large as any of them needed.
 func (m *Mark) Oversized(used, capacity, period int) bool {
 	m.peak = max(m.peak, used)
-	if m.uses++; m.uses < period {
+	m.uses++
+	if m.uses < period {
 		return false
 	}
 	peak := m.peak

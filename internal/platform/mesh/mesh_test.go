@@ -221,8 +221,11 @@ func TestAStationsMessagesArriveInOrderWithAndWithoutTLS(t *testing.T) {
 			nodes = append(nodes, start(t, name, 0, func(m *Mesh) {
 				if id, err := trust.Load(secrets.Of(name)); err != nil {
 					t.Fatal(err)
-				} else if m.writeInline = i == 0; secure {
-					m.TLS = id.PeerConfig()
+				} else {
+					m.writeInline = i == 0
+					if secure {
+						m.TLS = id.PeerConfig()
+					}
 				}
 			}))
 		}
@@ -239,7 +242,8 @@ func TestAStationsMessagesArriveInOrderWithAndWithoutTLS(t *testing.T) {
 					next = i
 				}
 			}
-			if arrived[next]++; arrived[next] > 2 || next > 0 && arrived[next] > arrived[next-1] {
+			arrived[next]++
+			if arrived[next] > 2 || next > 0 && arrived[next] > arrived[next-1] {
 				t.Fatalf("with TLS %v, these have arrived: %v", secure, arrived)
 			}
 		}

@@ -43,7 +43,8 @@ func (m *Mesh) startReader() (*reader, error) {
 		return nil, err
 	}
 	r := &reader{mesh: m, sockets: sockets}
-	if r.buf = make([]byte, smallReadBuffer); trust.RoleOf(m.self.Name) != view.Station {
+	r.buf = make([]byte, smallReadBuffer)
+	if trust.RoleOf(m.self.Name) != view.Station {
 		r.buf = make([]byte, largeReadBuffer)
 	}
 	go r.run()
@@ -54,7 +55,8 @@ func (m *Mesh) startReader() (*reader, error) {
 // are few, and their messages can take long to decode.
 func (m *Mesh) startReading(c *conn) (err error) {
 	r := m.shared
-	if c.ownsReader = trust.RoleOf(m.self.Name) != view.Station && trust.RoleOf(c.remote.Name) != view.Station; c.ownsReader {
+	c.ownsReader = trust.RoleOf(m.self.Name) != view.Station && trust.RoleOf(c.remote.Name) != view.Station
+	if c.ownsReader {
 		if r, err = m.startReader(); err != nil {
 			return err
 		}
@@ -124,7 +126,8 @@ func (r *reader) readSome(c *conn) (int, error) {
 	}
 	b, size := r.buf[:kept+n], 0
 	for ; len(b) >= lengthSize; b, size = b[size:], 0 {
-		if size = sizeOf(b); size > len(b) {
+		size = sizeOf(b)
+		if size > len(b) {
 			break
 		}
 		if err := r.decode(c, wire.Decode, b[:size]); err != nil {
@@ -145,7 +148,8 @@ func (r *reader) readRest(c *conn) (int, error) {
 		b = append(make([]byte, 0, min(size, 4*len(b))), b...)
 	}
 	n, err := c.stream.Read(b[len(b):cap(b)])
-	if c.begun = b[:len(b)+n]; len(c.begun) == size {
+	c.begun = b[:len(b)+n]
+	if len(c.begun) == size {
 		c.begun = nil
 		if err := r.decode(c, wire.DecodeOwned, b[:size]); err != nil {
 			return n, err
@@ -172,7 +176,8 @@ func (r *reader) decode(c *conn, decode func([]byte) (wire.Message, error), b []
 	}
 	r.arrivals = append(r.arrivals, Arrival{c.remote.Name, c.remote.Cluster, m})
 	was := c.urgency > 0
-	if c.urgency = max(0, c.urgency-1); wire.IsUrgent(m) {
+	c.urgency = max(0, c.urgency-1)
+	if wire.IsUrgent(m) {
 		c.urgency = urgentFor
 	}
 	if was != (c.urgency > 0) {

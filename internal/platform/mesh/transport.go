@@ -32,7 +32,8 @@ func (t *transport) Read(b []byte) (int, error) {
 		return 0, errDrained
 	}
 	n, err := t.socket.Read(b)
-	if t.budget -= n; n < len(b) { // Another call would find nothing.
+	t.budget -= n
+	if n < len(b) { // Another call would find nothing.
 		t.budget = 0
 	}
 	if n == 0 && err == nil {

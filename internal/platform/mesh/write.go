@@ -20,7 +20,8 @@ func (p *peer) startWriter() {
 	if p.hasWriter || !p.canWrite() {
 		return
 	}
-	switch p.hasWriter = true; {
+	p.hasWriter = true
+	switch {
 	case p.mesh.uplink != nil:
 		go p.writeAll(nil)
 	case p.mesh.writeInline:
@@ -46,7 +47,8 @@ func (p *peer) tryWrite() {
 		}
 		release(b)
 		p.mu.Lock()
-		if p.writing = c.unsent(); p.writing > 0 {
+		p.writing = c.unsent()
+		if p.writing > 0 {
 			go p.writeAll(c)
 			return
 		}

@@ -132,7 +132,8 @@ func TestANodeStopsAsSoonAsThePiecesOfItsFirstViewOutgrowItsMemory(t *testing.T)
 		"it has started":      {ids: []string{"a", "b", "c", "d"}, started: true},
 	} {
 		r := newHarness(t, "")
-		if r.attached.Memory = 5 * megabyte; c.started {
+		r.attached.Memory = 5 * megabyte
+		if c.started {
 			r.update("a", 0, 5)
 		}
 		for i, id := range c.ids {

@@ -63,7 +63,8 @@ func (a *Attached) keepWitness(now Now) (wake time.Duration) {
 			if err == nil {
 				w.kept = seen
 			}
-			if w.nextWrite = now.Mono + witnessGap; err != nil || a.registration.Self.Role == view.Station {
+			w.nextWrite = now.Mono + witnessGap
+			if err != nil || a.registration.Self.Role == view.Station {
 				w.nextWrite = now.Mono + stationWitnessGap
 			}
 		})

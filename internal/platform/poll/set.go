@@ -137,7 +137,8 @@ func (s *Set[T]) Ready() []T {
 
 func (s *Set[T]) collect() {
 	clear(s.ready)
-	if s.ready = s.ready[:0]; len(s.members) == 0 {
+	s.ready = s.ready[:0]
+	if len(s.members) == 0 {
 		s.added = nil
 		return
 	}
@@ -156,7 +157,8 @@ func (s *Set[T]) collect() {
 
 // Wait is Ready, but sleeps until there are some, or until the time of WakeAfter. It reports false once the set is closed.
 func (s *Set[T]) Wait() (ready []T, open bool) {
-	if s.awake++; s.awake > 2 { // A caller that never sleeps would keep a single thread to itself.
+	s.awake++
+	if s.awake > 2 { // A caller that never sleeps would keep a single thread to itself.
 		runtime.Gosched()
 	}
 	if s.system.wait(s.look) != nil {
@@ -171,12 +173,14 @@ func (s *Set[T]) Rang() bool { return s.rang }
 func (s *Set[T]) lookOrArm(uintptr) (done bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.rang = now() >= s.wakeAt; s.rang { // before the look, so that all that had arrived by then is returned
+	s.rang = now() >= s.wakeAt
+	if s.rang { // before the look, so that all that had arrived by then is returned
 		s.wakeAt = never
 	}
 	s.collect()
 	done = s.rang || len(s.ready) > 0
-	if s.parked = !done; s.parked {
+	s.parked = !done
+	if s.parked {
 		s.awake = 0
 	}
 	s.arm()
@@ -189,7 +193,8 @@ func (s *Set[T]) Await() (open bool) { return s.system.wait(s.peek) == nil }
 func (s *Set[T]) peekOrArm(uintptr) (done bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if done = now() >= s.wakeAt; done {
+	done = now() >= s.wakeAt
+	if done {
 		s.wakeAt = never
 	}
 	done = done || s.added != nil || now() >= s.napUntil && (s.parked && s.armedNap || len(s.members) > 0 && len(s.system.ready(len(s.members))) > 0)

@@ -124,7 +124,8 @@ func (s *Socket) Close() error {
 	if s.set != nil {
 		s.set.forget(fd)
 	}
-	if s.fd, s.set = -1, nil; fd < 0 {
+	s.fd, s.set = -1, nil
+	if fd < 0 {
 		return nil
 	}
 	return unix.Close(int(fd))

@@ -49,7 +49,8 @@ func newSystem() (*system, error) {
 		err = errors.Join(unix.SetNonblock(waking, true), // which has Go poll it
 			control(s.waking, unix.EPOLL_CTL_ADD, s.all, unix.EPOLLIN), control(s.waking, unix.EPOLL_CTL_ADD, s.timer, unix.EPOLLIN))
 	}
-	if s.file = os.NewFile(uintptr(waking), "epoll"); err == nil {
+	s.file = os.NewFile(uintptr(waking), "epoll")
+	if err == nil {
 		s.raw, err = s.file.SyscallConn()
 	}
 	if err != nil {

@@ -47,7 +47,8 @@ type idleClock struct {
 
 func (c *idleClock) read(now time.Duration) time.Duration {
 	bound, span := c.least(), now-c.boundAt
-	if c.total += bound - c.bound; bound-c.bound < span/2 || c.restAt == 0 {
+	c.total += bound - c.bound
+	if bound-c.bound < span/2 || c.restAt == 0 {
 		rest := c.exact() - bound
 		c.total += time.Duration(float64(rest-c.rest) * float64(span) / float64(max(now-c.restAt, 1)))
 		c.rest, c.restAt = rest, now
@@ -83,7 +84,8 @@ func idleTicks(text []byte, cores *unix.CPUSet, withNice bool) (ticks int64) {
 		}
 		column := 0
 		for field := range bytes.FieldsSeq(columns) {
-			if column++; column == 4 || column == 5 || column == 2 && withNice {
+			column++
+			if column == 4 || column == 5 || column == 2 && withNice {
 				n, _ := strconv.ParseInt(string(field), 10, 64)
 				ticks += n
 			}

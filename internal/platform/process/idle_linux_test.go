@@ -28,7 +28,8 @@ func TestTheIdleTimeIsExactFromTheFirstSecondInWhichTheCoresAreBusy(t *testing.T
 	for i, second := range []struct{ idle, want time.Duration }{{800 * ms, 900 * ms}, {800 * ms, 800 * ms}, {600 * ms, 600 * ms}, {0, 100 * ms}, {300 * ms, 400 * ms}} {
 		now, idle, waiting = now+time.Second, idle+second.idle, waiting+100*ms
 		got := c.read(now) - before
-		if before += got; got != second.want {
+		before += got
+		if got != second.want {
 			t.Errorf("second %d has %v, want %v", i, got, second.want)
 		}
 	}

@@ -86,7 +86,8 @@ func EarlyCollector() func(rush bool) (lenient bool) {
 		metrics.Read(samples)
 		value := func(i int) float64 { return float64(samples[i].Value.Uint64()) }
 		live, goal, used, perSecond := value(0), value(1), value(2), value(3)-allocated
-		switch allocated += perSecond; {
+		allocated += perSecond
+		switch {
 		case rushed && !rush:
 			tidying.Store(true)
 			go func() { runtime.GC(); tidying.Store(false) }()

@@ -40,7 +40,8 @@ func (p *Process) Usage(now node.Now) (spent node.Usage) {
 	cpu := CPUTime()
 	m.cpuSpent += time.Duration(float64(cpu-m.cpu) / m.limit(now))
 	m.cpu = cpu
-	if spent.UplinkLimit = p.options.uplink(); spent.UplinkLimit > 0 {
+	spent.UplinkLimit = p.options.uplink()
+	if spent.UplinkLimit > 0 {
 		spent.Uplink = time.Duration(float64(p.mesh.QueuedBytes.Load()-m.replyBytes) / spent.UplinkLimit * float64(time.Second))
 	}
 	spent.CPU = m.cpuSpent

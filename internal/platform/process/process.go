@@ -194,7 +194,8 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 func (p *Process) Run(ctx context.Context, logic node.Logic) error {
 	p.mu.Lock()
 	p.logic = logic
-	if p.naps = p.Self.Role == view.Station; p.naps {
+	p.naps = p.Self.Role == view.Station
+	if p.naps {
 		p.timer = meshAlarm{p.mesh}
 		p.timer.Reset(0)
 	} else {

@@ -41,7 +41,8 @@ const elasticVariable = "GRIDLINE_ADDS_THREADS"
 // A frugal node starts with one thread, and gets more while it is busy, unless the operator has set GOMAXPROCS.
 func Exec(program string, frugal bool) {
 	// Set in the environment, this also saves the memory that the runtime sets aside for each core at its start.
-	if frugal = frugal && os.Getenv("GOMAXPROCS") == ""; frugal {
+	frugal = frugal && os.Getenv("GOMAXPROCS") == ""
+	if frugal {
 		os.Setenv("GOMAXPROCS", "1")
 		os.Setenv(elasticVariable, "1")
 		runtime.GOMAXPROCS(1)

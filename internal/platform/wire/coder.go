@@ -74,7 +74,8 @@ func (c *coder) bool(p *bool) {
 
 func number[T ~uint8 | ~uint16 | ~int32 | ~int64 | ~uint32 | ~uint64](c *coder, p *T) {
 	if v := c.uvarint(uint64(*p)); c.out == nil {
-		if *p = T(v); uint64(*p) != v {
+		*p = T(v)
+		if uint64(*p) != v {
 			c.fail()
 		}
 	}

@@ -34,7 +34,8 @@ func checkPart(rings [][]grid.Point, slack float64, e *workLeft) error {
 				return fmt.Errorf("%s is inside %s", ringName(i), ringName(j))
 			}
 		}
-		if *e -= workLeft(len(rings)); *e <= 0 {
+		*e -= workLeft(len(rings))
+		if *e <= 0 {
 			return errTooComplex
 		}
 	}
@@ -44,7 +45,8 @@ func checkPart(rings [][]grid.Point, slack float64, e *workLeft) error {
 // side is 1 when a ring is inside another that it does not cross, -1 when outside, and 0 when all its vertices are on it.
 func side(ring, other []grid.Point, slack float64, e *workLeft) int {
 	for _, p := range ring {
-		if *e -= workLeft(len(other)); *e <= 0 {
+		*e -= workLeft(len(other))
+		if *e <= 0 {
 			break
 		}
 		if s := locate(p, other, slack); s != 0 {
@@ -130,7 +132,8 @@ func (c *linkTree) check() error {
 
 // compare looks for a crossing between the links under two nodes of equal depth.
 func (c *linkTree) compare(i, j int) error {
-	if *c.workLeft--; *c.workLeft <= 0 {
+	*c.workLeft--
+	if *c.workLeft <= 0 {
 		return errTooComplex
 	}
 	if !overlap(c.boxes[i], c.boxes[j]) {

@@ -62,7 +62,8 @@ func Around(lines Lines, widthMetres float64) (a Area, _ error) {
 	vertices := 0
 	for _, points := range lines {
 		const most = MaxVertices/(capSteps+3) - 1
-		if vertices += len(points); vertices > most {
+		vertices += len(points)
+		if vertices > most {
 			return nil, fmt.Errorf("the line has more than %d vertices", most)
 		}
 		for i := range len(points) - 1 {

@@ -85,7 +85,8 @@ func NewCourse(cover *Cover, lines Lines, against bool) *Course {
 				b.clip = clip.index
 			}
 			c.near = appendNear(c.near, c.segments, cover.grid.Bounds(cell))
-			if b.Maybe, b.Sure = c.ranges(c.near[b.first:]); b.Straight() {
+			b.Maybe, b.Sure = c.ranges(c.near[b.first:])
+			if b.Straight() {
 				c.near = c.near[:b.first]
 			}
 			b.last = uint32(len(c.near))

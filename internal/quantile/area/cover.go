@@ -98,7 +98,8 @@ func (c *Cover) Within(cell grid.Cell, box grid.Box, buffer *Clip) (_ Clip, some
 	*buffer = Clip{buffer.terms[:0], c, whole.index}
 	corner, first, crossed := whole.corner(), 0, false
 	for i, t := range whole.terms {
-		if crossed = crossed || t.edge != noEdge && c.edge(t.edge).touches(box); t.closing == 0 {
+		crossed = crossed || t.edge != noEdge && c.edge(t.edge).touches(box)
+		if t.closing == 0 {
 			continue
 		}
 		part := Clip{whole.terms[first : i+1], c, whole.index}

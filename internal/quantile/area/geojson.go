@@ -140,7 +140,8 @@ func roundLine[F ~float64](positions [][]F) ([]grid.Point, error) {
 			return nil, fmt.Errorf("has %d numbers at position %d, and a position may have at most %d", len(position), i, maxOrdinates)
 		}
 		var ok bool
-		if line[i], ok = grid.PointAt(float64(position[0]), float64(position[1])); !ok {
+		line[i], ok = grid.PointAt(float64(position[0]), float64(position[1]))
+		if !ok {
 			return nil, fmt.Errorf("is off the globe at position %d, [%v, %v]: longitude comes first and is within ±180, latitude within ±90", i, position[0], position[1])
 		}
 	}

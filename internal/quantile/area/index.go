@@ -197,7 +197,8 @@ func (in *index) filter(kept, speeds []reading.Speed, xs, ys []uint16, m *Match,
 		}
 		if m.classes != 0 {
 			for i, a := range attributes[:len(found)] {
-				if found[i] &= pixel(m.maybe(a)); found[i] == inside && !m.counts(a, xs[i], ys[i], box) {
+				found[i] &= pixel(m.maybe(a))
+				if found[i] == inside && !m.counts(a, xs[i], ys[i], box) {
 					found[i] = outside
 				}
 			}

@@ -120,7 +120,8 @@ func (s *Selection) add(c Clip, share *frame.Share, first, end int, f *reading.F
 			n := min(len(j.speeds), (timebox.Stride/terms/batch+1)*batch)
 			j.speeds, j.more = j.speeds[:n], n < len(j.speeds)
 		}
-		if s.points += len(j.speeds); !j.more {
+		s.points += len(j.speeds)
+		if !j.more {
 			return
 		}
 		first += len(j.speeds)
@@ -160,7 +161,8 @@ func (s *Selection) useIndex(j *job) {
 	s.kept = slices.Grow(s.kept, n)
 	n = in.filter(s.kept[start:start+n], j.speeds, unsafe.Slice(j.x, n), unsafe.Slice(j.y, n), &j.match, unsafe.Slice(j.attributes, n), s.Box)
 	s.kept = s.kept[:start+n]
-	if j.match = (Match{}); n == 0 {
+	j.match = (Match{})
+	if n == 0 {
 		j.clip, j.speeds = nowhere, j.speeds[:1]
 	} else {
 		j.clip, j.speeds = Everywhere, s.kept[start:]
@@ -316,7 +318,8 @@ func (s *Selection) finishBatch(inside, uncertain uint32) {
 	}
 	s.moving = moving
 	j.end = moving
-	if s.point += batch; s.point >= len(j.speeds) {
+	s.point += batch
+	if s.point >= len(j.speeds) {
 		s.job++
 		s.point = 0
 	}

@@ -120,7 +120,8 @@ func (d *decoder) compact(shares []frame.Share) {
 	var faces []face
 	for i := 0; i < len(shares) && d.ok(); i++ {
 		if d.Bit(&d.faces.occupied) {
-			if faces = d.tree(node{}, faces[:0]); d.ok() {
+			faces = d.tree(node{}, faces[:0])
+			if d.ok() {
 				d.compactShare(&shares[i], faces)
 			}
 		}

@@ -93,7 +93,8 @@ func (p *Part) include(added *Part) {
 			if _, both := slices.BinarySearch(added.Keys, key); !both {
 				continue
 			}
-			if keys = append(keys, key); p.Kind == Sketched {
+			keys = append(keys, key)
+			if p.Kind == Sketched {
 				panes = append(panes, p.Panes[i])
 			}
 		}

@@ -92,7 +92,8 @@ func TestACompactFrameHasJustTheCohortsThatItsQueriesNeed(t *testing.T) {
 			f := must(Unpack(town.City, town.packer(city.StationID(home)).Pack(plain, view.Compact, 0.5)))
 			for _, q := range town.compiled {
 				got, want := q.Pane(nil, f.Shares).Cohorts(), q.Pane(nil, frame.Reopen(plain).Shares).Cohorts()
-				if cohorted += index(len(want) > 0); !slices.Equal(got, want) {
+				cohorted += index(len(want) > 0)
+				if !slices.Equal(got, want) {
 					t.Errorf("at %d readings a second, query %d has other cohorts in home %d", rate, q.Key, home)
 				}
 			}

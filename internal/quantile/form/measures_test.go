@@ -28,7 +28,8 @@ func measuredQuery(t *testing.T, m *traffic.Model, n int) (api.Query, *view.Quer
 	row := &view.Query{Key: uint64(n), Spec: view.Spec{Area: q.Area, Epsilon: []float64{0, 0.01, 0.1}[n%3], Quantiles: []float64{0, 0.5, 0.85, 1}, Thresholds: []reading.Speed{0, 894}}}
 	switch n % 8 {
 	case 0, 4:
-		if q = m.StreetQuery(n/4, traffic.Mix{Window: 1}); n%8 == 4 {
+		q = m.StreetQuery(n/4, traffic.Mix{Window: 1})
+		if n%8 == 4 {
 			q.Line = slices.Concat(q.Line, m.StreetQuery(n+1, traffic.Mix{}).Line, q.Line[:1])
 			q.WidthM = 400
 		}
@@ -109,7 +110,8 @@ func TestFiltersAndWeightsAreExactInEveryForm(t *testing.T) {
 			r.Tag = reading.Tag(i % 3)
 			s.Tags = append(s.Tags, r.Tag)
 		}
-		if readings[i] = r; cell%5 == 0 {
+		readings[i] = r
+		if cell%5 == 0 {
 			readings[i].Attributes = 0
 		} else {
 			s.Attributes = append(s.Attributes, r.Attributes)
@@ -178,7 +180,8 @@ func TestFiltersAndWeightsAreExactInEveryForm(t *testing.T) {
 			}
 			for n, q := range compiled {
 				sketched, ok := f.Parts[0].Use(q.Key, q.Epsilon, false)
-				if panes[n] = append(panes[n], sketched, q.Pane(nil, f.Shares)); !ok {
+				panes[n] = append(panes[n], sketched, q.Pane(nil, f.Shares))
+				if !ok {
 					t.Fatalf("%v: query %d cannot use its part", form, n)
 				}
 			}

@@ -104,7 +104,8 @@ func (p *Packer) AppendCells(dst, compressed []byte, cells []grid.Span, form vie
 		selected, _, _ = frame.SelectCompressed(nil, selected, cells, frame.PunctualSection)
 	}
 	plain, err := frame.Decompress(p.plain[:0], selected)
-	if p.plain = plain; err == nil {
+	p.plain = plain
+	if err == nil {
 		if packed := p.pack(plain, delayedOnly, form, errorBudget); packed != nil {
 			return append(dst, packed...), len(plain)
 		}
@@ -208,7 +209,8 @@ func (e *encoder) part(p *Packer, b *batch, form view.Form, errorBudget float64)
 	}
 	kind, readings := b.choose(p, form, errorBudget)
 	// Old frames are made into panes to save work, which sending them as they are then does better.
-	if p.gaveUp = p.forFetch && form == view.Panes && b.box.Expired(); p.gaveUp {
+	p.gaveUp = p.forFetch && form == view.Panes && b.box.Expired()
+	if p.gaveUp {
 		return
 	}
 	e.Uniform(uint32(kind), kinds)

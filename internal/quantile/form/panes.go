@@ -94,7 +94,8 @@ func (d *decoder) sketched(p *Part) {
 	p.Summaries = make([]Summary, p.End-p.First)
 	for i := range p.Summaries {
 		s := &p.Summaries[i]
-		if s.Count = uint32(d.upTo(&d.count, maxReadings)); s.Count > 0 {
+		s.Count = uint32(d.upTo(&d.count, maxReadings))
+		if s.Count > 0 {
 			s.Median = reading.Speed(d.upTo(&d.panes.median, uint64(reading.MaxSpeed)))
 		}
 	}
@@ -177,7 +178,8 @@ func (d *decoder) cohorts(all *reading.Cohorts) {
 	models := &d.panes.moments
 	for i := range all {
 		m := &all[i]
-		if m.Count = d.upTo(&models[0], maxReadings); m.Count > 0 {
+		m.Count = d.upTo(&models[0], maxReadings)
+		if m.Count > 0 {
 			m.Sum = d.upTo(&models[1], m.Count*uint64(reading.MaxSpeed))
 			m.Squares = m.LeastSquares() + d.upTo(&models[2], m.Sum*uint64(reading.MaxSpeed))
 		}

@@ -137,7 +137,8 @@ func (d *decoder) part(f *Frame) {
 	}
 	p.End = len(f.Shares)
 	p.Kind = Kind(d.Uniform(kinds))
-	if p.Ordered = d.Bit(&d.flag); p.Ordered {
+	p.Ordered = d.Bit(&d.flag)
+	if p.Ordered {
 		d.demand(&p.Demand)
 	}
 	switch shares := f.Shares[p.First:]; p.Kind {

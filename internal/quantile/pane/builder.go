@@ -46,7 +46,8 @@ type Task struct {
 // Assign says which query a task is for. usual is about the longest that it has recently taken, or 0 if it is new.
 func (t *Task) Assign(q *Query, usual time.Duration) {
 	t.query, t.place, t.hasTiles, t.usual = q, q.place, len(q.tiles) > 0, usual
-	if t.needs = q.needs; q.readsSectors() {
+	t.needs = q.needs
+	if q.readsSectors() {
 		t.sectored = int32(len(q.border))
 	}
 }
@@ -98,7 +99,8 @@ func (b *Builder) Build(tasks []*Task, shares []frame.Share) {
 		reads += int(t.sectored)
 	}
 	bySector := reads >= leastReadsOfCopy*p.cells
-	if b.sectored.shares = b.sectored.shares[:0]; bySector {
+	b.sectored.shares = b.sectored.shares[:0]
+	if bySector {
 		b.sectored.fill(p, call.workers)
 	}
 	call.noteOmissions(tasks, bySector)

@@ -240,7 +240,8 @@ func TestAQueryForADirectionCountsTheSameReadingsAloneAndAmongMany(t *testing.T)
 	var queries []*Query
 	for n := range 1500 {
 		q := rowOf(m.StreetQuery(n, traffic.Mix{}), n)
-		if q.Epsilon, q.Weight = 0, reading.Weight(n/3%2); n%3 == 0 {
+		q.Epsilon, q.Weight = 0, reading.Weight(n/3%2)
+		if n%3 == 0 {
 			q.Course, q.Headings = nil, reading.HeadingsOf(n, n+n*7%360)
 		}
 		queries = append(queries, Compile(g, q, nil))

@@ -163,7 +163,8 @@ func (c *call) makePanes(w *worker, s subject) {
 		case t.query.Epsilon == before.query.Epsilon:
 			t.Pane = before.Pane
 		case c.begin(w, t):
-			if t.Pane = sketch.Join(c.share*t.query.Epsilon, first.Pane); c.end(w, t, t.Pane.Size()) {
+			t.Pane = sketch.Join(c.share*t.query.Epsilon, first.Pane)
+			if c.end(w, t, t.Pane.Size()) {
 				continue
 			}
 			fallthrough

@@ -104,7 +104,8 @@ func (p *pyramid) load(shares []frame.Share, tiled bool) []subtree {
 	p.cells = 0
 	for i, key := range p.keys {
 		s := shares[uint32(key)]
-		if inCell++; i == 0 || p.shares[i-1].Cell != s.Cell {
+		inCell++
+		if i == 0 || p.shares[i-1].Cell != s.Cell {
 			inCell = 1
 			p.cells++
 		}

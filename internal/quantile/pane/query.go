@@ -49,7 +49,8 @@ func Compile(g *grid.Grid, q *view.Query, t *Territory) *Query {
 	c.extent = rectangleOf(g, c.Cover.Bounds())
 	c.extent.number = root.leaf(c.extent.col+c.extent.cols/2, c.extent.row+c.extent.rows/2)
 	cells := c.Cover.Border()
-	if c.course = area.NewCourse(c.Cover, q.Course, q.Against); c.course == nil {
+	c.course = area.NewCourse(c.Cover, q.Course, q.Against)
+	if c.course == nil {
 		c.addTiles(g, root, t)
 	} else {
 		cells = nil

@@ -52,7 +52,8 @@ func (b *Builder) stock(lists [][]frame.Share, arrivals []reading.Second) *Stock
 		stock.arrivals = make([]reading.Second, len(stock.shares))
 	}
 	for leaf, s := range each {
-		if stock.shares[starts[leaf+1]] = s; arrivals != nil {
+		stock.shares[starts[leaf+1]] = s
+		if arrivals != nil {
 			stock.arrivals[starts[leaf+1]] = arrivals[n]
 		}
 		starts[leaf+1]++

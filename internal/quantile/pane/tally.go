@@ -107,7 +107,8 @@ func (s *Sum) Lacking() float64 { return max(s.Missing, s.MissingDelayed) }
 // Add includes the sum of another place or time.
 func (s *Sum) Add(other Sum) {
 	const mostPanes = 16
-	if s.Panes = append(s.Panes, other.Panes...); len(s.Panes) > mostPanes {
+	s.Panes = append(s.Panes, other.Panes...)
+	if len(s.Panes) > mostPanes {
 		s.Panes = []sketch.Pane{sketch.Merge(0, s.Panes...)}
 	}
 	s.Facts.Add(other.Facts)

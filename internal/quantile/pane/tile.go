@@ -37,7 +37,8 @@ func (t tile) halves() (first, second tile) {
 func (t tile) leaf(col, row int) uint32 {
 	for t.cells() > 1 {
 		first, second := t.halves()
-		if t = first; col >= second.col && row >= second.row {
+		t = first
+		if col >= second.col && row >= second.row {
 			t = second
 		}
 	}

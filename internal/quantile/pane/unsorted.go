@@ -31,7 +31,8 @@ func (t *Tally[B]) Needs(e past.Extent, r past.Reach) (needs past.Fields) {
 		if !some {
 			continue
 		}
-		if needs |= past.Speeds | past.Cohorts; !q.takesAll(all) {
+		needs |= past.Speeds | past.Cohorts
+		if !q.takesAll(all) {
 			needs |= past.Places
 		}
 		if q.needs&noHeading != 0 {
@@ -202,7 +203,8 @@ func (t *Tally[B]) appendRuns(runs []binRun, e past.Extent, c *past.Columns) []b
 func (s *sieve) at(key sumKey) *keptSpeeds {
 	k := s.kept[key]
 	if k == nil {
-		if k = new(keptSpeeds); len(s.spare) > 0 {
+		k = new(keptSpeeds)
+		if len(s.spare) > 0 {
 			k, s.spare = s.spare[len(s.spare)-1], s.spare[:len(s.spare)-1]
 		}
 		s.kept[key] = k
@@ -233,7 +235,8 @@ func (t *Tally[B]) empty(s *sieve) {
 		if p := g.round(q.Epsilon, q.Filter.Weight).With(k.unjudged, &k.cohorts); p.Size() > 0 {
 			t.sum(int(key.query), key.bin).Add(Sum{Panes: []sketch.Pane{p}, CloseCalls: k.closeCalls})
 		}
-		if *k = (keptSpeeds{speeds: k.speeds[:0]}); len(s.spare) < mostSpare {
+		*k = (keptSpeeds{speeds: k.speeds[:0]})
+		if len(s.spare) < mostSpare {
 			s.spare = append(s.spare, k)
 		}
 	}

@@ -36,7 +36,8 @@ func InOrder(workers, n int, do, then func(i int)) {
 	var next atomic.Int64
 	finished, done := make(chan int, n), make([]bool, n)
 	take := func() (i int, ok bool) {
-		if i = int(next.Add(1) - 1); i < n {
+		i = int(next.Add(1) - 1)
+		if i < n {
 			do(i)
 		}
 		return i, i < n

@@ -36,7 +36,8 @@ func (e *Encoder) narrow(start, width uint64) {
 	if e.low >= top {
 		e.low -= top
 		for i := len(e.out) - 1; ; i-- {
-			if e.out[i]++; e.out[i] != 0 {
+			e.out[i]++
+			if e.out[i] != 0 {
 				break
 			}
 		}
@@ -121,7 +122,8 @@ func (d *Decoder) Overrun() bool { return d.read > len(d.in)+lookahead }
 func (d *Decoder) Finished() bool { return d.read == len(d.in)+lookahead }
 
 func (d *Decoder) next() uint64 {
-	if d.read++; d.read > len(d.in) {
+	d.read++
+	if d.read > len(d.in) {
 		return 0
 	}
 	return uint64(d.in[d.read-1])

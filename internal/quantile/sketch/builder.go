@@ -78,7 +78,8 @@ func (b *Builder) AddMoving(list []reading.Speed) {
 
 // AddRun counts the readings of a run.
 func (b *Builder) AddRun(r *Run) {
-	if b.stopped += uint64(r.stopped); r.length > 0 {
+	b.stopped += uint64(r.stopped)
+	if r.length > 0 {
 		b.runs = append(b.runs, *r)
 	}
 }
@@ -128,7 +129,8 @@ func (b *Builder) PaneByDistance(epsilon float64) Pane {
 		totals.Sum = sumOfSquares(&b.counts, first, last)
 	}
 	b.squared, b.squares = 0, 0
-	if b.sum.summary = (summary{Totals: totals, least: first, greatest: last}); totals.Weight <= mostNarrow {
+	b.sum.summary = (summary{Totals: totals, least: first, greatest: last})
+	if totals.Weight <= mostNarrow {
 		return b.finish(epsilon, true)
 	}
 	m := merging.Get().(*mergeSpace)

@@ -121,7 +121,8 @@ func (c *Counts) Finish(least reading.Speed, weight reading.Weight) Totals {
 			moving += int(uint32(int32(max(least, 1))-1-int32(speed)) >> 31)
 		}
 		c.stopped += uint64(len(c.few) - moving)
-		if c.few = c.few[:moving]; least > 0 {
+		c.few = c.few[:moving]
+		if least > 0 {
 			c.stopped = 0
 		}
 		l := c.listing()

@@ -42,7 +42,8 @@ func parseListing(b []byte) (l listing, size int) {
 		return l, 0
 	}
 	moving, m := binary.Uvarint(b[n+1:])
-	if size = n + 1 + m; m <= 0 || moving > min(count, uint64(len(b)-size)/2) {
+	size = n + 1 + m
+	if m <= 0 || moving > min(count, uint64(len(b)-size)/2) {
 		return l, 0
 	}
 	return listing{count, entries[reading.Speed](b[size:][:2*moving]), b[n] == listedByDistance}, size + 2*int(moving)

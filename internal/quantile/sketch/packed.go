@@ -36,7 +36,8 @@ func (r *roundedCounts[T]) packingWidth(s summary) (best uint) {
 	for i := 1; i < len(r.levels); i += step {
 		units := uint64(r.levels[i] - r.levels[i-1])
 		ofLength[bits.Len64(units)] += step
-		if least += 2 * step; units > maxLight {
+		least += 2 * step
+		if units > maxLight {
 			least += 2 * step
 		}
 	}

@@ -165,7 +165,8 @@ func (p Pane) decode() contents {
 
 // parse returns contents that alias b, and their size: 0 if b is truncated.
 func parse(b []byte) (c contents, size int) {
-	if c.listed, size = parseListing(b); size > 0 {
+	c.listed, size = parseListing(b)
+	if size > 0 {
 		c.summary = c.listed.summary()
 		return c, size
 	}
@@ -200,7 +201,8 @@ func parse(b []byte) (c contents, size int) {
 			return contents{}, 0
 		}
 		start := end
-		if end += 8 * packedWords(c.summary, uint(width)); end > len(b) {
+		end += 8 * packedWords(c.summary, uint(width))
+		if end > len(b) {
 			return contents{}, 0
 		}
 		c.packed = packed{uint(width), entries[uint64](b[start:end])}
@@ -215,22 +217,26 @@ func (c *contents) consistent() bool {
 	}
 	var total uint64
 	for _, e := range c.huge {
-		if total += e.weight(); !c.spans(e.speed()) || total > c.Weight {
+		total += e.weight()
+		if !c.spans(e.speed()) || total > c.Weight {
 			return false
 		}
 	}
 	for _, e := range c.heavy {
-		if total += e.weight(); !c.spans(e.speed()) {
+		total += e.weight()
+		if !c.spans(e.speed()) {
 			return false
 		}
 	}
 	for _, e := range c.light {
-		if total += e.units() * c.unit; !c.spans(e.speed()) || total > c.Weight {
+		total += e.units() * c.unit
+		if !c.spans(e.speed()) || total > c.Weight {
 			return false
 		}
 	}
 	for speed, units := range c.packedCounts() {
-		if total += units * c.unit; !c.spans(speed) || total > c.Weight {
+		total += units * c.unit
+		if !c.spans(speed) || total > c.Weight {
 			return false
 		}
 	}

@@ -24,7 +24,8 @@ func (r *roundedCounts[T]) round(counts *[speeds]T, s summary, unit uint64) {
 	over, step := int64(unit/2)-1, int64(unit)
 	span := counts[s.least : s.greatest+1]
 	for i, count := range span {
-		if over += int64(count); over >= step {
+		over += int64(count)
+		if over >= step {
 			level += T(over / step)
 			over %= step
 			r.speeds = append(r.speeds, uint32(s.least)+uint32(i))

@@ -142,7 +142,8 @@ func (r *Series) Between(from, to reading.Second) iter.Seq2[reading.Second, Pane
 			c := &r.chunks[i]
 			for at := int(c.head); at < len(c.buffer); {
 				s, p, next := c.record(at)
-				if at = next; s >= to || s >= from && !yield(s, p) || s+1 == to {
+				at = next
+				if s >= to || s >= from && !yield(s, p) || s+1 == to {
 					return
 				}
 			}
@@ -240,7 +241,8 @@ func (r *Series) Forget(before reading.Second) {
 			continue
 		}
 		const short = 64 // a list that is quicker to move than to allocate again
-		if r.bytes -= cap(c.buffer); len(r.chunks) <= short {
+		r.bytes -= cap(c.buffer)
+		if len(r.chunks) <= short {
 			r.chunks = slices.Delete(r.chunks, 0, 1)
 		} else {
 			*c, r.chunks = chunk{}, r.chunks[1:]

@@ -114,7 +114,8 @@ func TestASlidingWindowKeepsItsBound(t *testing.T) {
 		for range 8 {
 			p, readings := drawPane(t, epsilon)
 			w.Add(p)
-			if panes, seconds = append(panes, p), append(seconds, readings); len(panes) > length {
+			panes, seconds = append(panes, p), append(seconds, readings)
+			if len(panes) > length {
 				w.Subtract(panes[0])
 				panes, seconds = panes[1:], seconds[1:]
 			}
@@ -135,7 +136,8 @@ func TestSlackBoundsTheErrorAtEverySpeed(t *testing.T) {
 		}
 		var off int64
 		for speed, count := range counts {
-			if off += int64(count); max(off, -off) > int64(c.slack) {
+			off += int64(count)
+			if max(off, -off) > int64(c.slack) {
 				t.Fatalf("off by %d at speed %d, with slack %d", off, speed, c.slack)
 			}
 		}

@@ -41,7 +41,8 @@ func (w *Window) Add(p Pane) {
 	}
 	if l, size := parseListing(p.bytes()); size > 0 {
 		totals := l.totals()
-		if w.byDistance = l.byDistance; w.isTable() || !w.list.takes(len(l.moving)) {
+		w.byDistance = l.byDistance
+		if w.isTable() || !w.list.takes(len(l.moving)) {
 			w.widen(totals.Weight)
 		}
 		w.totals.Add(totals)
@@ -87,7 +88,8 @@ func (w *Window) AddEntries(speeds []int32, weights []int64, slack uint64, total
 	}
 	w.totals.Add(totals)
 	w.slack += slack
-	switch w.unlisted++; {
+	w.unlisted++
+	switch {
 	case len(speeds) == 0:
 	case w.small != nil:
 		w.small.addEntries(speeds, weights)
@@ -326,7 +328,8 @@ func (w *Window) widen(more uint64) {
 // apply adds the contents times sign, which is 1 or, modulo 2^64, -1.
 func (w *Window) apply(c *contents, sign uint64) {
 	w.slack += sign * c.slack
-	switch w.unlisted += int32(sign); {
+	w.unlisted += int32(sign)
+	switch {
 	case w.small != nil:
 		w.small.apply(c, sign)
 	case w.medium != nil:

@@ -79,7 +79,8 @@ func (b *Box) Spend(steps int) bool {
 	if b == nil {
 		return true
 	}
-	if b.steps += steps; b.steps >= Stride && !b.expired {
+	b.steps += steps
+	if b.steps >= Stride && !b.expired {
 		b.steps = 0
 		b.expired = b.Clock.Now() > b.Deadline
 	}

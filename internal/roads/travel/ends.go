@@ -49,8 +49,11 @@ func FindEnd(m *roads.Map, text string, begins bool) (End, error) {
 	var cross []roads.Segment
 	if !isJunction {
 		name = text
-	} else if own, cross = streetsNamed(m, name), streetsNamed(m, crossName); len(own) > 0 && len(cross) == 0 {
-		own, name = nil, crossName
+	} else {
+		own, cross = streetsNamed(m, name), streetsNamed(m, crossName)
+		if len(own) > 0 && len(cross) == 0 {
+			own, name = nil, crossName
+		}
 	}
 	if len(own) == 0 {
 		return nil, fmt.Errorf("the network has no street or segment %q", strings.TrimSpace(name))

@@ -138,7 +138,8 @@ func (c *Controller) NoteLateRound(d time.Duration) { c.present.wait = max(c.pre
 // NoteDelay says that a timer was so late. If that is long, or demand has just surged, and the cores are full too, the limit begins before the readings that have piled up are taken.
 func (c *Controller) NoteDelay(now node.Now, d time.Duration) {
 	surging := c.withTraffic > usualRounds && max(c.ended[0].demand, 2*float64(c.present.live)) > surge*surge*max(c.usual, c.ended[3].demand)
-	if c.present.delay = max(c.present.delay, d); (d > longWait || surging && d > shortWait) && c.limit == 0 && isLow(c.idleSoFar(now), now.Mono-c.began) {
+	c.present.delay = max(c.present.delay, d)
+	if (d > longWait || surging && d > shortWait) && c.limit == 0 && isLow(c.idleSoFar(now), now.Mono-c.began) {
 		c.beginLimit(true)
 		c.crowdedUntil = now.Mono + pastSpan
 	}
@@ -204,7 +205,8 @@ func (c *Controller) EndRound(now node.Now) {
 	last.taken = min(cmp.Or(c.limit, last.demand), last.demand)
 	c.measureIdle(now)
 
-	if c.withTraffic++; last.demand == 0 && c.usual < 1 {
+	c.withTraffic++
+	if last.demand == 0 && c.usual < 1 {
 		c.withTraffic = 0
 	}
 
@@ -247,7 +249,8 @@ func (c *Controller) EndRound(now node.Now) {
 		c.surged = false
 	}
 	flood := c.decodingLimit > 0 || c.ofCores && (last.pressure > floodMargin*c.limit || full && last.sendersAreBehind())
-	if c.decodingLimit = 0; c.limit > 0 && !heldUp && flood { // What other stations forward has been decoded already, so it goes first.
+	c.decodingLimit = 0
+	if c.limit > 0 && !heldUp && flood { // What other stations forward has been decoded already, so it goes first.
 		c.decodingLimit = max(c.limit-last.demand+float64(last.own+before.own)/seconds, c.limit/4)
 	}
 	if full || wait > shortWait {
@@ -271,7 +274,8 @@ func (c *Controller) isOnlyHeldUp(now node.Now) bool {
 	}
 	live, old, span := c.present.live+c.present.unread, c.present.old, now.Mono-c.began
 	for i, r := range c.ended {
-		if span += r.span; i < len(c.ended)-1 { // Readings that wait in a socket are counted a round later.
+		span += r.span
+		if i < len(c.ended)-1 { // Readings that wait in a socket are counted a round later.
 			live, old = live+r.live+r.unread, old+r.old
 		}
 	}

@@ -326,7 +326,8 @@ func TestAStationThatIsFarBehindTakesLittleMoreThanUsualHoweverMuchWaitsInItsSoc
 	s.admit(Offer{}, 0)
 	taken := 0
 	for round := range 10 {
-		if taken += s.behind(1_000_000); taken > 45_000*(round+3) { // It is two rounds behind.
+		taken += s.behind(1_000_000)
+		if taken > 45_000*(round+3) { // It is two rounds behind.
 			t.Errorf("by round %d it has taken %d, where 30000 are usual in each", round, taken)
 		}
 	}

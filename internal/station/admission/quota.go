@@ -66,7 +66,8 @@ func (c *Controller) Quota() *Quota { return &c.quota }
 func (c *Controller) Admit(now node.Now, roomForOld int, offer func() Offer) {
 	c.refill(now)
 	q := &c.quota
-	if q.old = roomForOld; c.oldAllowance > 0 {
+	q.old = roomForOld
+	if c.oldAllowance > 0 {
 		q.old = min(q.old, int(math.Ceil(c.oldAllowance))-c.present.oldTaken)
 	}
 	q.limitsLive, q.limitsOld = c.limit > 0, true

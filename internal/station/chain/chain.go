@@ -70,7 +70,8 @@ func (c *Chain) put(previous epoch.Link, digest epoch.Hash) {
 	at, found := c.search(second)
 	if found { // the newer word replaces the rest of that span
 		s := c.spans[at]
-		if s.Span = s.through(second - 1); len(s.Digests) == 0 {
+		s.Span = s.through(second - 1)
+		if len(s.Digests) == 0 {
 			c.spans = slices.Delete(c.spans, at, at+1)
 		} else {
 			s.head, at = s.Span.head(), at+1

@@ -83,7 +83,8 @@ func TestAGapOrAFalsePartIsReplacedByDigestsFromAnyStation(t *testing.T) {
 	c.Add(linkAt(1100), epoch.Hash{31: 1})
 	for wanted := c.Back(linkAt(1280), first); wanted.Second >= first; wanted = c.Back(linkAt(1280), first) {
 		forged := whole.Before(wanted, 50)
-		if forged.Digests[0][5]++; c.Fill(wanted, forged) || !c.Fill(wanted, whole.Before(wanted, 50)) {
+		forged.Digests[0][5]++
+		if c.Fill(wanted, forged) || !c.Fill(wanted, whole.Before(wanted, 50)) {
 			t.Fatalf("before second %d, false digests are taken, or true ones are not", wanted.Second)
 		}
 	}

@@ -203,7 +203,8 @@ func (s *Store) Advance(now node.Now, expired func(city.StationID, reading.Secon
 			err = s.write(name, at, b)
 		}
 	}, func(now node.Now) {
-		if f.size += int64(len(b)); err != nil {
+		f.size += int64(len(b))
+		if err != nil {
 			f.until = 0 // A later sync of this file would say nothing of these bytes.
 			s.unsaved = append(s.saving, s.unsaved...)
 		}

@@ -90,7 +90,8 @@ func (s *Store) Read(group city.StationID, second reading.Second, done func(_ no
 	var entries [][]byte
 	var ok bool
 	s.env.Background(func() {
-		if entries, ok = s.read(k); !ok {
+		entries, ok = s.read(k)
+		if !ok {
 			_ = s.folder.Remove(k.name())
 		}
 	}, func(now node.Now) {

@@ -158,7 +158,8 @@ func (s *Sender) Speculate(now node.Now, id city.StationID, plain []byte) {
 			continue
 		}
 		m := (*wire.SpeculativeFrame)(g.delivery(now, r, g.packed.of(s.packer, plain, r)))
-		if m.Stamp = g.stamp; s.send(r, m, m.Frame) {
+		m.Stamp = g.stamp
+		if s.send(r, m, m.Frame) {
 			g.copies[r.to] = sentCopy{m.Number, m.Sum(), r.Form, len(m.Frame), m.Relay}
 		}
 	}

@@ -53,7 +53,8 @@ func (h *harness) Send(to string, message wire.Message) bool {
 	case *wire.SpeculativeFrame:
 		describe("?", (*wire.Delivery)(m))
 	case *wire.Blocked:
-		if h.numbers[to] = m.Number; m.Persistent {
+		h.numbers[to] = m.Number
+		if m.Persistent {
 			h.sent = append(h.sent, to+"!")
 		}
 	case *wire.ConfirmFrame:

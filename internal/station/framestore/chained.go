@@ -50,7 +50,8 @@ func (st *Store) wants(task *repairTask, second reading.Second) (digest [sha256.
 	if task.series.Delay > 0 {
 		return digest, Unchained, !has && st.Believes(task.peer, task.series.Group, second-task.series.Delay)
 	}
-	switch digest, proof = st.Chain.Digest(task.series.Group, second); {
+	digest, proof = st.Chain.Digest(task.series.Group, second)
+	switch {
 	case proof == Unchained:
 		return digest, proof, st.Believes(task.peer, task.series.Group, second)
 	case has:

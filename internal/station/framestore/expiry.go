@@ -77,7 +77,8 @@ func (st *Store) moveAgeOn(now node.Now, idx *seriesIndex) {
 	}
 	passed := (now.Mono - age.at) / time.Second
 	age.at += passed * time.Second
-	if age.second += reading.Second(passed); st.Needed == nil {
+	age.second += reading.Second(passed)
+	if st.Needed == nil {
 		age.second = min(age.second, st.present())
 	}
 	if age.behind == 0 {

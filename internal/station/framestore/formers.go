@@ -118,7 +118,8 @@ func (st *Store) askFormers(idx *seriesIndex) {
 	if idx.formers.askNow && st.isMember(idx.series.Group) {
 		stations = append(stations, st.mayHave(idx, idx.formers.sought)...)
 	}
-	if idx.formers.askNow = false; len(stations) == 0 {
+	idx.formers.askNow = false
+	if len(stations) == 0 {
 		return
 	}
 	m := st.digests(idx)

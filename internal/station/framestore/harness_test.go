@@ -98,7 +98,8 @@ func (s *station) start() {
 
 // Digest implements Chain. A second with several frames stands for one from before an upgrade.
 func (c *testCluster) Digest(_ city.StationID, second reading.Second) (digest [sha256.Size]byte, proof Proof) {
-	if proof = NoFrame; c.noneChained {
+	proof = NoFrame
+	if c.noneChained {
 		return digest, Unchained
 	}
 	for _, b := range c.made {

@@ -79,21 +79,24 @@ func (j *readJob) run(folder disk.Folder) {
 			stored = chunk[:it.size]
 			chunk = chunk[min(len(chunk), len(stored)+prefixSize):]
 		}
-		if it.damaged = !j.isIntact(it, stored); !it.damaged && !j.checkOnly {
+		it.damaged = !j.isIntact(it, stored)
+		if !it.damaged && !j.checkOnly {
 			j.take(stored)
 		}
 	}
 }
 
 func (j *readJob) isIntact(it *item, stored []byte) (intact bool) {
-	if j.work += time.Duration(len(stored)) * workPerStoredKB / 1000; !it.onDisk() {
+	j.work += time.Duration(len(stored)) * workPerStoredKB / 1000
+	if !it.onDisk() {
 		return true
 	}
 	sum := xxhash.Sum64(stored)
 	if it.storedSum != 0 {
 		return sum == it.storedSum
 	}
-	if j.encoded, intact = decompress(j.kind, j.encoded, stored, it.sum); intact {
+	j.encoded, intact = decompress(j.kind, j.encoded, stored, it.sum)
+	if intact {
 		it.storedSum = sum
 	}
 	j.work += time.Duration(len(j.encoded)) * workPerKB / 1000

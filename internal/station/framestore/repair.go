@@ -106,7 +106,8 @@ func (st *Store) digests(idx *seriesIndex) *wire.FrameDigests {
 	for i, epochs := 0, st.view.Groups[idx.series.Group].Epochs; i < len(epochs); i++ {
 		e := &epochs[i]
 		finished := e.HasRested() && (st.Finished == nil || st.Finished(e))
-		if m.Epoch = e.Number; finished {
+		m.Epoch = e.Number
+		if finished {
 			m.To = max(m.To, min(idx.newest, e.LastFramed()))
 		}
 		if !finished || !e.Closed {

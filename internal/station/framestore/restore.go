@@ -180,7 +180,8 @@ func (st *Store) whenSynced(then func()) {
 	st.repairs.syncing++
 	st.Chain.Sync(func(_ node.Now, chainErr error) {
 		st.Sync(func(_ node.Now, err error) {
-			if st.repairs.syncing--; chainErr == nil && err == nil {
+			st.repairs.syncing--
+			if chainErr == nil && err == nil {
 				then()
 			}
 		})
@@ -189,7 +190,8 @@ func (st *Store) whenSynced(then func()) {
 
 func (st *Store) stopAwaiting(idx *seriesIndex, peer string) {
 	if r := &idx.startupRepair; r.due && !slices.Contains(r.compared, peer) {
-		if r.compared = append(r.compared, peer); st.awaitedMember(idx) == "" {
+		r.compared = append(r.compared, peer)
+		if st.awaitedMember(idx) == "" {
 			st.repairs.tasks, r.postponed = append(st.repairs.tasks, r.postponed...), nil
 		}
 		_, r.due = st.awaited(idx)

@@ -176,7 +176,8 @@ func scan(kind Kind, file disk.File, size int64, number uint32) []record {
 			return records
 		}
 		var ok bool
-		if encoded, ok = decompress(kind, encoded, b, sum); ok {
+		encoded, ok = decompress(kind, encoded, b, sum)
+		if ok {
 			series, second, _ := kind.Peek(encoded)
 			records = append(records, record{series, entry{second: second, sum: sum, segment: number, offset: uint32(offset), size: length}})
 		}

@@ -190,7 +190,8 @@ func (st *Store) noteDamage(series Series, job *readJob) {
 		if e == nil || e.segment != it.segment || e.offset != it.offset {
 			continue
 		}
-		if e.storedSum = it.storedSum; e.damaged || !it.damaged {
+		e.storedSum = it.storedSum
+		if e.damaged || !it.damaged {
 			continue
 		}
 		e.damaged = true

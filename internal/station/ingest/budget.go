@@ -40,7 +40,8 @@ func (a *reservation) admit(size int64) error {
 	if a.admitted > 0 {
 		return nil
 	}
-	if a.admitted = mostReadings(int(size)); !a.server.station.MayDecode(a.admitted) {
+	a.admitted = mostReadings(int(size))
+	if !a.server.station.MayDecode(a.admitted) {
 		a.noteUnread(errOverloaded, size)
 		return errOverloaded
 	}

@@ -117,7 +117,8 @@ func (s *Server) pass(look bool) (more bool) {
 	clear(s.unread)
 	s.unread = append(s.unread[:0], conns[done:]...)
 	for i, c := range conns {
-		if c.listed = false; i < done {
+		c.listed = false
+		if i < done {
 			s.review(c)
 			s.noteBusy(c)
 			if (c.unread || c.stalled) && !c.paused && !c.closed {
@@ -135,7 +136,8 @@ func (s *Server) pass(look bool) (more bool) {
 func (s *Server) readAll(conns []*conn) (done int) {
 	work := 0
 	for _, c := range conns {
-		if work++; c.readSize > minReadBytes {
+		work++
+		if c.readSize > minReadBytes {
 			work += connsPerWorker - 1
 		}
 	}
@@ -159,7 +161,8 @@ func (s *Server) readAll(conns []*conn) (done int) {
 			}
 			c := conns[i]
 			n := c.read(h)
-			if c.hadBytes = n > 0; c.partTimeout > 0 {
+			c.hadBytes = n > 0
+			if c.partTimeout > 0 {
 				n *= jsonCost
 			}
 			work += readWork + n

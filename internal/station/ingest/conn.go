@@ -96,7 +96,8 @@ func (c *conn) mayRead() bool {
 
 // read takes what has arrived, up to one buffer, and returns how many bytes that was. It never waits.
 func (c *conn) read(h *harvest) (n int) {
-	if c.unread = true; !c.mayRead() {
+	c.unread = true
+	if !c.mayRead() {
 		return 0
 	}
 	var err error
@@ -115,7 +116,8 @@ func (c *conn) read(h *harvest) (n int) {
 		} else {
 			n, err = c.socket.Read(free)
 		}
-		if b, c.unread = b[:len(b)+n], n == len(free); c.unread {
+		b, c.unread = b[:len(b)+n], n == len(free)
+		if c.unread {
 			c.readSize = min(4*c.readSize, maxReadBytes)
 		}
 		c.principal.ChargeInput(n)
@@ -142,19 +144,24 @@ func (c *conn) read(h *harvest) (n int) {
 
 // write sends the replies that are due. Those for which the socket has no room are left to a goroutine.
 func (c *conn) write(now time.Duration) {
-	if c.waiting = c.protocol.reply(now); c.tls == nil {
+	c.waiting = c.protocol.reply(now)
+	if c.tls == nil {
 		c.out = append(c.out, c.replies...)
 	} else if len(c.replies) > 0 && c.tls.write(c.replies) != nil {
 		c.Close()
 	}
-	if c.replies = emptied(c.replies); len(c.out) == 0 || c.writing > 0 {
+	c.replies = emptied(c.replies)
+	if len(c.out) == 0 || c.writing > 0 {
 		return
 	}
 	n, err := c.socket.TryWrite(c.out)
 	if err != nil {
 		c.Close()
-	} else if c.writing = len(c.out) - n; c.writing > 0 {
-		go c.writeSlowly(slices.Clone(c.out[n:]))
+	} else {
+		c.writing = len(c.out) - n
+		if c.writing > 0 {
+			go c.writeSlowly(slices.Clone(c.out[n:]))
+		}
 	}
 	c.out = emptied(c.out)
 }

@@ -67,7 +67,8 @@ func (s *Server) adopt(c *conn) {
 	s.serving.Lock()
 	defer s.serving.Unlock()
 	var err error
-	if s.adopted++; s.set == nil {
+	s.adopted++
+	if s.set == nil {
 		if s.set, err = poll.NewSet[*conn](); err == nil {
 			go s.serve(s.set)
 		}
@@ -75,7 +76,8 @@ func (s *Server) adopt(c *conn) {
 	if err != nil || s.set.Add(c.socket, c) != nil {
 		c.Close()
 	}
-	if c.heardAt = clock(); c.partTimeout > 0 {
+	c.heardAt = clock()
+	if c.partTimeout > 0 {
 		s.timed[c] = true
 		s.wakeWithin(sweep)
 	}
@@ -98,7 +100,8 @@ func (s *Server) review(c *conn) {
 		s.set.Remove(c.socket) // TCP then holds its sender back.
 		c.paused = true
 	case c.paused:
-		if c.paused = false; s.set.Add(c.socket, c) != nil {
+		c.paused = false
+		if s.set.Add(c.socket, c) != nil {
 			s.drop(c)
 			return
 		}
@@ -128,7 +131,8 @@ func (s *Server) drop(c *conn) {
 	delete(s.ticking, c)
 	s.countBuffers(c)
 	s.open.Add(-1)
-	if s.adopted--; s.adopted == 0 && s.set != nil {
+	s.adopted--
+	if s.adopted == 0 && s.set != nil {
 		s.set.WakeAfter(0) // so that its goroutine ends
 	}
 }
@@ -146,7 +150,8 @@ func (s *Server) keepTime() {
 	if s.wakeAt == 0 || now < s.wakeAt {
 		return
 	}
-	if s.wakeAt = 0; now >= s.sweepAt {
+	s.wakeAt = 0
+	if now >= s.sweepAt {
 		s.sweepAt = now + sweep
 		for c := range s.timed {
 			if c.overdue(now) {
@@ -173,7 +178,8 @@ func (s *Server) countBuffers(c *conn) {
 		return
 	}
 	s.buffered += bytes - c.buffered
-	if c.buffered, s.buffering[c] = bytes, true; bytes == 0 {
+	c.buffered, s.buffering[c] = bytes, true
+	if bytes == 0 {
 		delete(s.buffering, c)
 	}
 }
@@ -195,7 +201,8 @@ func (s *Server) limitBuffers() {
 func (s *Server) settle(o *offer) {
 	s.settling.Lock()
 	defer s.settling.Unlock()
-	if s.settled = append(s.settled, o); !s.replying {
+	s.settled = append(s.settled, o)
+	if !s.replying {
 		s.replying = true
 		go s.sendReplies()
 	}
@@ -205,7 +212,8 @@ func (s *Server) sendReplies() {
 	for {
 		s.settling.Lock()
 		offers := s.settled
-		if s.replying = len(offers) > 0; s.replying {
+		s.replying = len(offers) > 0
+		if s.replying {
 			s.settled, s.spare = s.spare[:0], offers
 		}
 		s.settling.Unlock()

@@ -281,15 +281,18 @@ func (f *fields) reading() (r reading.Reading, detail string) {
 	}
 	r.Time = int64(ms)
 	var ok bool
-	if r.Position, ok = grid.PointAt(lon, lat); !ok && math.Abs(lon) > 180 {
+	r.Position, ok = grid.PointAt(lon, lat)
+	if !ok && math.Abs(lon) > 180 {
 		return r, "lon: must be from -180 to 180"
 	} else if !ok {
 		return r, "lat: must be from -90 to 90"
 	}
-	if r.Speed, ok = reading.SpeedOf(numbers[speedField]); !ok {
+	r.Speed, ok = reading.SpeedOf(numbers[speedField])
+	if !ok {
 		return r, "speed_mps: must be from 0 to 163.80"
 	}
-	if r.Attributes, detail = f.attributes(); detail == "" && f[tagField] != nil {
+	r.Attributes, detail = f.attributes()
+	if detail == "" && f[tagField] != nil {
 		r.Tag, detail = tagOf(f[tagField])
 	}
 	return r, detail
@@ -318,7 +321,8 @@ func (f *fields) attributes() (_ reading.Attributes, detail string) {
 	var ok bool
 	if text := f[headingField]; text != nil && text.Kind() != 'n' {
 		degrees, err := strconv.ParseFloat(string(text), 64)
-		if heading, ok = reading.HeadingOf(degrees); !ok || err != nil {
+		heading, ok = reading.HeadingOf(degrees)
+		if !ok || err != nil {
 			return 0, "heading_deg: must be a number from 0 to 360, or null if there is none"
 		}
 	}
@@ -326,7 +330,8 @@ func (f *fields) attributes() (_ reading.Attributes, detail string) {
 		if text.Kind() != '"' {
 			return 0, "class: must be a string"
 		}
-		if class, ok = reading.ParseClass(string(unquote(text))); !ok {
+		class, ok = reading.ParseClass(string(unquote(text)))
+		if !ok {
 			return 0, "class: must be car, truck, bus, tram, motorcycle, bicycle or other"
 		}
 	}

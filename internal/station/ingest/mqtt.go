@@ -119,7 +119,8 @@ func (c *mqttClient) connect(ctx context.Context, from net.Conn, keyring *access
 	for packet == nil {
 		b = slices.Grow(b, 256)
 		n, err := from.Read(b[len(b):cap(b)])
-		if b = b[:len(b)+n]; n > 0 {
+		b = b[:len(b)+n]
+		if n > 0 {
 			packet, _, err = cutPacket(b, maxConnectBytes)
 		}
 		if err != nil {
@@ -151,7 +152,8 @@ func (c *mqttClient) connect(ctx context.Context, from net.Conn, keyring *access
 func (c *mqttClient) decodeConnect(packet []byte) (*packets.Connect, error) {
 	version := versionOf(packet)
 	c.bridge = version&bridgeFlag != 0
-	if c.version = version &^ bridgeFlag; c.version < mqtt31 || c.version > mqtt5 {
+	c.version = version &^ bridgeFlag
+	if c.version < mqtt31 || c.version > mqtt5 {
 		c.send(&packets.Connack{ReasonCode: unacceptableVersion})
 		return nil, violation(packets.DisconnectProtocolError)
 	}
@@ -195,17 +197,20 @@ func (c *mqttClient) take(b []byte, h *harvest) []byte {
 		b, c.skipping = b[skipped:], c.skipping-skipped
 		packet, body, missing, err := c.cut(b)
 		if packet != nil {
-			if c.stalled = packet[0]>>4 == packets.PUBLISH && c.hasMostUnacked(); c.stalled {
+			c.stalled = packet[0]>>4 == packets.PUBLISH && c.hasMostUnacked()
+			if c.stalled {
 				return b
 			}
 			c.principal.ChargeInput(batchBytes)
 			c.skipping = missing
 			err = c.handle(packet, body, h)
 		}
-		if c.ended = err != nil; c.ended {
+		c.ended = err != nil
+		if c.ended {
 			c.violation, _ = err.(violation)
 		}
-		if b = b[len(packet):]; packet == nil || c.ended {
+		b = b[len(packet):]
+		if packet == nil || c.ended {
 			return b
 		}
 	}

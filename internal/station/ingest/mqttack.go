@@ -93,7 +93,8 @@ func (c *mqttClient) decode(p publish, o *offer, h *harvest) error {
 	if charge := invalidReadingBytes * len(sent.invalid); charge > 0 {
 		station.Invalid(len(sent.invalid))
 		c.principal.ChargeInput(charge)
-		if o.noRoom = !o.hold(charge); o.noRoom {
+		o.noRoom = !o.hold(charge)
+		if o.noRoom {
 			return errOverloaded
 		}
 	}
@@ -131,11 +132,15 @@ func (c *mqttClient) hasMostUnacked() bool {
 func (c *mqttClient) owed() bool { return !c.hungUp && len(c.queue)+c.overtaken > 0 }
 
 func (c *mqttClient) settle(o *offer) {
-	if o.settled = true; o.arrived == overtaken {
+	o.settled = true
+	if o.arrived == overtaken {
 		c.overtaken--
 		c.finish(o)
-	} else if c.ready++; c.closed {
-		c.reply(0)
+	} else {
+		c.ready++
+		if c.closed {
+			c.reply(0)
+		}
 	}
 }
 
@@ -158,7 +163,8 @@ func (c *mqttClient) reply(now time.Duration) (waiting bool) {
 			break
 		}
 	}
-	if c.queue = slices.Delete(c.queue, 0, done); c.violation != 0 && !c.owed() {
+	c.queue = slices.Delete(c.queue, 0, done)
+	if c.violation != 0 && !c.owed() {
 		c.send(&packets.Disconnect{ReasonCode: byte(c.violation)})
 		c.violation = 0
 	}

@@ -48,17 +48,20 @@ type publish struct {
 
 // plainPublish decodes a PUBLISH that has no properties, and reports false for anything else. The codecs allocate a dozen times for each.
 func plainPublish(first byte, body []byte, version byte) (p publish, ok bool) {
-	if p.qos = first >> 1 & 3; first>>4 != packets.PUBLISH || p.qos == 3 || len(body) < 2 {
+	p.qos = first >> 1 & 3
+	if first>>4 != packets.PUBLISH || p.qos == 3 || len(body) < 2 {
 		return p, false
 	}
 	end := 2 + int(binary.BigEndian.Uint16(body))
 	if len(body) < end+3 {
 		return p, false
 	}
-	if p.topic, p.payload = body[2:end], body[end:]; p.qos > 0 {
+	p.topic, p.payload = body[2:end], body[end:]
+	if p.qos > 0 {
 		p.id, p.payload = binary.BigEndian.Uint16(p.payload), p.payload[2:]
 	}
-	if ok = true; version == mqtt5 {
+	ok = true
+	if version == mqtt5 {
 		p.payload, ok = p.payload[1:], p.payload[0] == 0
 	}
 	return p, ok

@@ -35,7 +35,8 @@ func (d *decoder) plainReading(at int) int {
 		} else if string(b[at:nameEnd]) == `"readings"` {
 			return notPlain
 		}
-		if at = skipSpace(b, end); at == len(b) || b[at] != ',' {
+		at = skipSpace(b, end)
+		if at == len(b) || b[at] != ',' {
 			d.add(&f)
 			return after(b, at, '}')
 		}
@@ -51,7 +52,8 @@ func skipSpace(b []byte, at int) int {
 
 // after reads one character, and the space around it.
 func after(b []byte, at int, c byte) int {
-	if at = skipSpace(b, at); at < len(b) && b[at] == c {
+	at = skipSpace(b, at)
+	if at < len(b) && b[at] == c {
 		return skipSpace(b, at+1)
 	}
 	return notPlain
@@ -100,7 +102,8 @@ func afterNumber(b []byte, at int) int {
 		at = afterDigits(b, at+1)
 	}
 	if is('e', 'E') {
-		if at++; is('+', '-') {
+		at++
+		if is('+', '-') {
 			at++
 		}
 		at = afterDigits(b, at)

@@ -24,7 +24,8 @@ func BenchmarkDecodingAReading(b *testing.B) {
 	for name, decode := range map[string]func() bool{"plain": d.plain, "general": func() bool { return d.general() == nil }} {
 		b.Run(name, func(b *testing.B) {
 			for i := 0; i < b.N; i += 1000 {
-				if d.sent.readings = d.sent.readings[:0]; !decode() {
+				d.sent.readings = d.sent.readings[:0]
+				if !decode() {
 					b.Fatal("it was not decoded")
 				}
 			}

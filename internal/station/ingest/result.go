@@ -88,7 +88,8 @@ func (s *Server) submit(sender *access.Principal, sent submission) *outcome {
 			offered = true
 			s.station.OfferWithProgress(now, readings[first:min(first+batch.MaxReadings, len(readings))], nil, func(statuses []reading.Status) {
 				s.noteAges(statuses)
-				if left -= copy(p.statuses[first:], statuses); left == 0 {
+				left -= copy(p.statuses[first:], statuses)
+				if left == 0 {
 					p.times = s.schedule()
 					close(done)
 				}

@@ -39,7 +39,8 @@ func (s *shares) give(p *access.Principal, amount int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.total -= amount
-	if s.held[p] -= amount; s.held[p] == 0 {
+	s.held[p] -= amount
+	if s.held[p] == 0 {
 		delete(s.held, p)
 	}
 }

@@ -106,7 +106,8 @@ func (st *stream) takeOver(w http.ResponseWriter, r *http.Request, protocol stri
 func (st *stream) take(b []byte, h *harvest) []byte {
 	for {
 		m, complete, err := st.nextBatch(b)
-		if st.ended = err != nil; !complete {
+		st.ended = err != nil
+		if !complete {
 			return b
 		}
 		st.principal.ChargeInput(batchBytes)

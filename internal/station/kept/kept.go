@@ -170,14 +170,16 @@ func (s *Store) Advance(now node.Now, room int, take func(_ node.Now, _ *Lot, _ 
 		if s.growing[l.kind] == l && (reads || l.waiting == 0 || now.Mono >= l.fullAt) {
 			delete(s.growing, l.kind)
 		}
-		switch s.unwritten -= l.size - l.written; {
+		s.unwritten -= l.size - l.written
+		switch {
 		case l.waiting == 0:
 			s.size -= l.size
 			work = append(work, func() { _ = s.folder.Remove(l.name()) }) // or after the next start
 		case l.written < l.size:
 			work = append(work, s.writer(l))
 		}
-		if l.written = l.size; s.growing[l.kind] != l {
+		l.written = l.size
+		if s.growing[l.kind] != l {
 			l.rows = nil
 		}
 		if reads {
@@ -189,7 +191,8 @@ func (s *Store) Advance(now node.Now, room int, take func(_ node.Now, _ *Lot, _ 
 	if toRead != nil {
 		work = append(work, func() { read = s.read(toRead) })
 	}
-	if s.busy = len(work) > 0; !s.busy {
+	s.busy = len(work) > 0
+	if !s.busy {
 		return
 	}
 	s.env.Background(func() {
@@ -197,7 +200,8 @@ func (s *Store) Advance(now node.Now, room int, take func(_ node.Now, _ *Lot, _ 
 			do()
 		}
 	}, func(now node.Now) {
-		if s.busy = false; toRead != nil {
+		s.busy = false
+		if toRead != nil {
 			toRead.inMemory, toRead.waiting = true, len(read)
 			take(now, toRead, read, toRead.size-len(read))
 		}

@@ -110,7 +110,8 @@ func ReadArrivals(b []byte) (a Arrivals, err error) {
 	a = Arrivals{city.StationID(le.Uint32(b[4:])), reading.Second(le.Uint64(b[8:])), make([][]byte, 0, 8), epoch.Hash(b[16:]), b[arrivalsHeaderSize:]}
 	for rest := a.hashed; len(rest) > 0; {
 		var entry []byte
-		if entry, rest = cutEntry(rest); entry == nil {
+		entry, rest = cutEntry(rest)
+		if entry == nil {
 			return a, errArrivals
 		}
 		a.Entries = append(a.Entries, entry)

@@ -47,7 +47,8 @@ func commitsOf(m *traffic.Model, id func(*traffic.Reception, int) uint64) (commi
 				if filling[k] == nil {
 					filling[k] = packed.NewBatch(nil, at, block)
 				}
-				if filling[k] = filling[k].Append(record); r.Duplicate {
+				filling[k] = filling[k].Append(record)
+				if r.Duplicate {
 					filling[k] = filling[k].Append(record)
 				}
 				if filling[k].Len() >= 4096 {
@@ -75,7 +76,8 @@ func BenchmarkAReading(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			c, _ := city.New(traffic.NewCity(400, 1))
 			m := traffic.New(c, 2_000_000, 1)
-			if m.Untidy, m.Cellular, m.Attributes = name == "field", name == "field", name == "field"; name == "centre" {
+			m.Untidy, m.Cellular, m.Attributes = name == "field", name == "field", name == "field"
+			if name == "centre" {
 				c, _ = city.New(traffic.NewCityOf(400, 12, 1))
 				m.Gather(c)
 			}

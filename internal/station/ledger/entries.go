@@ -117,7 +117,8 @@ func (g *Group) NewCoder(first reading.Second) *Coder {
 func (c *Coder) Accept(s *Second, batches []packed.Batch, present reading.Second, log Log) (statuses [][]reading.Status, ok bool) {
 	statuses, accepted := make([][]reading.Status, len(batches)), make([]packed.Batch, 0, len(batches))
 	for i, b := range batches {
-		if statuses[i] = s.screen(b); statuses[i] != nil {
+		statuses[i] = s.screen(b)
+		if statuses[i] != nil {
 			b = savedOf(b, statuses[i])
 		}
 		if b.Len() > 0 {
@@ -148,7 +149,8 @@ func (c *Coder) log(s *Second, of stream, batches []packed.Batch, mayCode bool, 
 		back = s.At - d.at
 	}
 	entry, blocks := d.encoder.Append([]byte{codedKinds[of], byte(back)}, s.buffer(size), batches, s.readings.HasSorted)
-	if d.at, d.begun = s.At, s.log(log, entry); !d.begun {
+	d.at, d.begun = s.At, s.log(log, entry)
+	if !d.begun {
 		d.at++ // It has seen batches that the log lacks.
 		return false
 	}
@@ -195,7 +197,8 @@ func (s *Second) add(batches []byte, known knowledge) error {
 		if err != nil || known == unchecked && !s.couldAccept(b) {
 			return errors.New("it has readings that the group could not have accepted")
 		}
-		if batches = rest; known == distinct {
+		batches = rest
+		if known == distinct {
 			s.readings.AddSorted(b)
 			s.frame = nil
 		} else if !b.Delayed() {

@@ -101,7 +101,8 @@ func (s *Second) screen(b packed.Batch) (statuses []reading.Status) {
 			if statuses == nil {
 				statuses = make([]reading.Status, b.Len())
 			}
-			if statuses[i] = ownership.NotOwner; !r.Valid() {
+			statuses[i] = ownership.NotOwner
+			if !r.Valid() {
 				statuses[i] = reading.Invalid
 			}
 		}

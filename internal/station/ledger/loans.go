@@ -28,7 +28,8 @@ func (s *Second) AddLoans(loans []frame.Transfer, log Log) bool {
 	trial := Second{At: s.At, group: s.group, homes: s.homes, loans: slices.Clone(s.loans), readings: s.readings}
 	entry := []byte{loansEntry}
 	for _, loan := range loans {
-		if loan.Slots &= trial.available(loan); loan.Slots != 0 {
+		loan.Slots &= trial.available(loan)
+		if loan.Slots != 0 {
 			trial.list(loan)
 			entry = appendLoans(entry, loan)
 		}

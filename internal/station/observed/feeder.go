@@ -87,7 +87,8 @@ func (t *Tracker) NoteFed(now node.Now, router string) {
 }
 
 func (f *feeder) noteHeard(now node.Now) {
-	if f.heardAt = now.Mono; f.ahead == 0 {
+	f.heardAt = now.Mono
+	if f.ahead == 0 {
 		f.dueAt = 0
 	}
 }

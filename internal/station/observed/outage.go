@@ -59,7 +59,8 @@ func (t *Tracker) NoteClosing(now node.Now, clock int64, p Progress) {
 	}
 	present := clock + lag.Milliseconds()
 	if resumed := present - (now.Mono - s.resumed).Milliseconds(); !s.checked {
-		if s.checked = true; s.broken || p.Sealed < p.First || -t.Schedule.UntilSeal(p.Sealed, resumed) > maxHarmlessOutage {
+		s.checked = true
+		if s.broken || p.Sealed < p.First || -t.Schedule.UntilSeal(p.Sealed, resumed) > maxHarmlessOutage {
 			s.downThrough = reading.SecondOf(resumed - 1)
 		}
 	}

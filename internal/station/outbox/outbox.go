@@ -28,7 +28,8 @@ func (o *Outbox[M]) For(peer string) *M {
 		return m
 	}
 	m := new(M)
-	if o.Items = append(o.Items, Item[M]{peer, m}); len(o.Items) > maxSearched && o.byPeer == nil {
+	o.Items = append(o.Items, Item[M]{peer, m})
+	if len(o.Items) > maxSearched && o.byPeer == nil {
 		o.byPeer = map[string]*M{}
 	}
 	if o.byPeer != nil {

@@ -58,7 +58,8 @@ func (h *Host) timesFor(now node.Now, p *peer) times {
 		s.yourMono = mono
 	}
 	if millis, leapt := h.leap.Without(now); leapt {
-		if s.wall, s.leap = millis, falseLeap; h.leap.MayHaveSlept(now) {
+		s.wall, s.leap = millis, falseLeap
+		if h.leap.MayHaveSlept(now) {
 			s.leap = doubtfulLeap
 		}
 	}
@@ -79,7 +80,8 @@ func (c *remoteClock) sample(now node.Now, s times) {
 	c.wall.Sample(now.Mono, s.wall)
 	c.mono.Sample(now.Mono, s.mono)
 	c.leap = s.leap
-	if c.heardAt, c.atMost = now.Mono, 0; s.yourMono != 0 {
+	c.heardAt, c.atMost = now.Mono, 0
+	if s.yourMono != 0 {
 		c.atMost = s.wall - s.yourMono
 	}
 }
@@ -126,14 +128,16 @@ func (h *Host) median(now node.Now, ifSlept bool) int64 {
 			if ifSlept && p.clock.leap == doubtfulLeap {
 				wall = now.Wall
 			}
-			if known = append(known, wall); p.clock.heardAt >= latest-2*clustertime.SamplePeriod {
+			known = append(known, wall)
+			if p.clock.heardAt >= latest-2*clustertime.SamplePeriod {
 				heard = append(heard, wall)
 			}
 		}
 	}
 	guess := now.Wall
 	if centre, ok := h.centre.read(now); ok {
-		if guess = centre; !clustertime.Agree(centre, now.Wall) { // so it counts before any peer is heard
+		guess = centre
+		if !clustertime.Agree(centre, now.Wall) { // so it counts before any peer is heard
 			heard, known = append(heard, centre), append(known, centre)
 		}
 	}

@@ -185,7 +185,8 @@ func (c *coordinator) decide(group city.StationID, rows []epoch.Epoch, replies [
 		switch {
 		case e.Fenced:
 			e.Durable = w.history.stamps[e.ID]
-			if _, c.waits[e.ID] = e.Close(replies, true, c.time()); !e.Fenced {
+			_, c.waits[e.ID] = e.Close(replies, true, c.time())
+			if !e.Fenced {
 				w.history.resumptions++
 				delete(c.progress, e.ID)
 			} else if e.Closed || c.waits[e.ID] == epoch.ForCopy {
@@ -220,7 +221,8 @@ func (c *coordinator) decide(group city.StationID, rows []epoch.Epoch, replies [
 		}
 	}
 	var ok bool
-	if next.First, ok = epoch.Open(rows, replies, c.time(), w.graceMS); !ok {
+	next.First, ok = epoch.Open(rows, replies, c.time(), w.graceMS)
+	if !ok {
 		for i := range rows {
 			if e := &rows[i]; e.Fenced && !e.Closed && e.End == 0 && next.First != 0 {
 				e.Ceilings.Long = min(e.Ceilings.Long, max(e.Ceilings.Short, next.First-1))

@@ -158,7 +158,8 @@ func (h *Host) Grant(now node.Now, g *epoch.Grant) {
 func (h *Host) Status() *epoch.Status {
 	s := &epoch.Status{Process: h.Process(), SyncMS: min(h.disk.last, h.disk.usual).Milliseconds()}
 	for _, m := range h.members {
-		if s.Note = max(s.Note, m.note); m.row.Members != nil && !m.row.Closed {
+		s.Note = max(s.Note, m.note)
+		if m.row.Members != nil && !m.row.Closed {
 			s.Reports = append(s.Reports, m.report())
 		}
 	}
@@ -260,7 +261,8 @@ func (h *Host) flush(now node.Now) {
 		}
 		h.timesFor(now, p).appendTo(le.AppendUint64(p.outbox[:0], h.Run))
 		h.Env.Send(p.name, &wire.Pair{Data: p.outbox})
-		if p.outbox = p.outbox[:0]; cap(p.outbox) > maxOutbox {
+		p.outbox = p.outbox[:0]
+		if cap(p.outbox) > maxOutbox {
 			p.outbox = nil
 		}
 	}

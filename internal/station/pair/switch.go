@@ -56,7 +56,8 @@ func (m *Member) sendProposal(now node.Now) {
 
 func (m *Member) repeatProposal(now node.Now) time.Duration {
 	if now.Mono >= m.watch.retryAt {
-		if m.watch.retryAt = now.Mono + proposalRetry; !m.congested(m.term.spare()) {
+		m.watch.retryAt = now.Mono + proposalRetry
+		if !m.congested(m.term.spare()) {
 			m.sendProposal(now)
 		}
 	}

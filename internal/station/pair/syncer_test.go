@@ -16,7 +16,8 @@ func TestAnIdleDiskOutlivesItsSlowSpell(t *testing.T) {
 	if !s.beats(later, 0) {
 		t.Error("a disk that was slow long ago delays a switch")
 	}
-	if s.busy, s.since = true, later.Mono-time.Second; s.beats(later, 0) {
+	s.busy, s.since = true, later.Mono-time.Second
+	if s.beats(later, 0) {
 		t.Error("a disk that is slow again offers to replace a partner")
 	}
 }

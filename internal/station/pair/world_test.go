@@ -159,7 +159,8 @@ func (p *process) Send(to string, m wire.Message) bool {
 	var buf bytes.Buffer
 	wire.Encode(&buf, m)
 	station, _ := city.StationNamed(to)
-	if p.world.messages++; station == p.station {
+	p.world.messages++
+	if station == p.station {
 		p.world.failf("station %d sends to itself", station)
 	}
 	p.world.transmit(p.station, station, func() {

@@ -156,7 +156,8 @@ func (m *Member) unfit(now node.Now) bool {
 
 func (m *Member) probe(now node.Now) {
 	msg := m.message(kindProbe)
-	if m.writing.yielded = m.unfit(now); m.writing.yielded {
+	m.writing.yielded = m.unfit(now)
+	if m.writing.yielded {
 		msg.kind = kindYield
 	}
 	msg.index = m.log.position.Index

@@ -145,7 +145,8 @@ func TestAFullDiskLosesNoReading(t *testing.T) {
 	failures := 0
 	for i := range uint64(10) {
 		x.Add(someBatch(1000, 5, 100*i, 100))
-		if d.full = i < 5; x.Spill(0, false, 1000) != nil {
+		d.full = i < 5
+		if x.Spill(0, false, 1000) != nil {
 			failures++
 		}
 		env.run()
@@ -205,7 +206,8 @@ func TestSecondsAreASet(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 2000 {
 		at := reading.Second(1 + random.IntN(60))
-		if truth[at] = random.IntN(3) > 0; truth[at] {
+		truth[at] = random.IntN(3) > 0
+		if truth[at] {
 			set.Add(at)
 		} else {
 			set.Remove(at)

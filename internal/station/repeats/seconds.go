@@ -57,7 +57,8 @@ func (s *Seconds) Missing(from, through reading.Second) iter.Seq[reading.Second]
 
 // Forget drops the seconds before one.
 func (s *Seconds) Forget(before reading.Second) {
-	if s.spans = s.spans[s.search(before):]; len(s.spans) > 0 {
+	s.spans = s.spans[s.search(before):]
+	if len(s.spans) > 0 {
 		s.spans[0].from = max(s.spans[0].from, before)
 	}
 }

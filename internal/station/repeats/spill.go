@@ -103,7 +103,8 @@ func (x *Index) Spill(limit int, eager bool, newest reading.Second) error {
 	if w != nil && !w.done {
 		return nil
 	}
-	if x.write = nil; w != nil && w.err != nil {
+	x.write = nil
+	if w != nil && w.err != nil {
 		return w.err
 	}
 	if w != nil {

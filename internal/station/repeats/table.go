@@ -124,7 +124,8 @@ func (t *table) resize(size int) (grown int) {
 		for i := range chunk {
 			at := spread(chunk[i].hash(), size)
 			for slots[at] != 0 {
-				if at++; at == size {
+				at++
+				if at == size {
 					at = 0
 				}
 			}

@@ -92,7 +92,8 @@ func (r *Router) add(now node.Now, key batchKey, second reading.Second, record p
 	r.held++
 	r.heldOf[b.kind]++
 	q.held++
-	if q.added++; q.added == burstShare {
+	q.added++
+	if q.added == burstShare {
 		r.crowded = append(r.crowded, q)
 	}
 	if len(b.origins) == fullBatch {
@@ -130,8 +131,11 @@ func (r *Router) batchFor(now node.Now, key batchKey) *batch {
 	b, slot := r.displaced[key], key.slot()
 	if b != nil {
 		delete(r.displaced, key)
-	} else if b = r.newBatch(now, key); b == nil {
-		return nil
+	} else {
+		b = r.newBatch(now, key)
+		if b == nil {
+			return nil
+		}
 	}
 	if *slot != nil {
 		r.displaced[(*slot).batchKey] = *slot
@@ -174,7 +178,8 @@ func (r *Router) setStage(b *batch, to stage) {
 	if b.stage == sent {
 		r.awaited--
 	}
-	if b.stage = to; to == sent {
+	b.stage = to
+	if to == sent {
 		r.awaited++
 	}
 }
@@ -219,14 +224,16 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, ack *wire.Ac
 		if len(r.kept) > 0 && !req.own && status.Plain() == reading.Saved && b.contents.SecondOf(i) <= r.newestKept {
 			r.noteResent(keptReading{b.contents.SecondOf(i), b.block, b.contents.At(i)})
 		}
-		if req.statuses[from.position] = status; status == ownership.NotOwner || status == ownership.BySecond || status == ownership.NotTaken && !req.asks {
+		req.statuses[from.position] = status
+		if status == ownership.NotOwner || status == ownership.BySecond || status == ownership.NotTaken && !req.asks {
 			r.redirect(now, b, i, req, ack)
 		} else if isMistimed(status) && !req.own {
 			record := b.contents.At(i)
 			r.countAge(r.Schedule.Clock(now) - b.contents.SecondOf(i).Millis())
 			r.countRefused(now, record.Cell(&r.View.City.Grid, b.block), record.Vehicle, record.Attributes)
 		}
-		if req.pending--; req.pending <= req.tellAt {
+		req.pending--
+		if req.pending <= req.tellAt {
 			r.answerIfDone(now, req)
 		}
 	}
@@ -236,7 +243,8 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, ack *wire.Ac
 func (r *Router) redirect(now node.Now, b *batch, i int, req *request, ack *wire.Ack) {
 	second, record := b.contents.SecondOf(i), b.contents.At(i)
 	if now.Mono-req.offered > limits.RoutingTimeout && r.Schedule.Clock(now)-second.Millis() > limits.RoutingTimeout.Milliseconds() {
-		if req.statuses[b.origins[i].position] = reading.Unknown; !req.asks {
+		req.statuses[b.origins[i].position] = reading.Unknown
+		if !req.asks {
 			r.keep(now, b.queue, keptReading{second, b.block, record})
 		}
 		return
@@ -263,7 +271,8 @@ func (r *Router) redirect(now node.Now, b *batch, i int, req *request, ack *wire
 		key.lane, key.lent = r.laneOf(r.routes.owner(cell, record.Vehicle, second), b.block), req.asks || (isLent || isLast) && !ack.Late
 	}
 	if !r.add(now, key, second, record, req, b.origins[i].position) {
-		if req.statuses[b.origins[i].position] = reading.Unknown; !ack.Late && !req.asks {
+		req.statuses[b.origins[i].position] = reading.Unknown
+		if !ack.Late && !req.asks {
 			r.queueFor(key.queue.group).countShed(second, 1).Add(cell, record.Attributes, 1)
 		}
 	}

@@ -306,7 +306,8 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 				r.lastRound = max(r.lastRound, round)
 			}
 			// The seal has a commit too, but a writer acknowledges a supplier's batches only in rounds.
-			if b.ackDue = round + ackTimeout; b.second == r.Schedule.Sealing() && now.Mono >= q.suppliesUntil {
+			b.ackDue = round + ackTimeout
+			if b.second == r.Schedule.Sealing() && now.Mono >= q.suppliesUntil {
 				b.ackDue = min(round, r.Schedule.SealAt) + ackTimeout
 			}
 		}

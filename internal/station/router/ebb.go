@@ -55,7 +55,8 @@ func (e *ebb) note(readings []reading.Reading, oldestLive reading.Second) {
 		for back := range reading.Second(ebbMemory) {
 			before = max(before, e.of(second-1-back).count)
 		}
-		if e.by[i] = float64(before) / max(t.pace(), 1); e.by[i] < leastEbb {
+		e.by[i] = float64(before) / max(t.pace(), 1)
+		if e.by[i] < leastEbb {
 			e.by[i] = 1
 		}
 	}

@@ -70,7 +70,8 @@ func (q *keptQueue) takeTurn(needless func(keptReading) bool) (taken []keptReadi
 	for len(taken) < most && len(q.kept) > 0 {
 		i = min(i, len(q.kept)-1)
 		n := min(most-len(taken), len(q.kept[i]))
-		if taken, q.kept[i] = append(taken, slices.DeleteFunc(q.kept[i][:n], needless)...), q.kept[i][n:]; len(q.kept[i]) == 0 {
+		taken, q.kept[i] = append(taken, slices.DeleteFunc(q.kept[i][:n], needless)...), q.kept[i][n:]
+		if len(q.kept[i]) == 0 {
 			q.kept = slices.Delete(q.kept, i, i+1)
 		}
 	}
@@ -80,7 +81,8 @@ func (q *keptQueue) takeTurn(needless func(keptReading) bool) (taken []keptReadi
 
 // endTurn is told how many of those the group has taken.
 func (q *keptQueue) endTurn(handed int) {
-	if q.handing, q.handed[q.turn] = false, handed; handed == 0 || q.turn != oldestFirst {
+	q.handing, q.handed[q.turn] = false, handed
+	if handed == 0 || q.turn != oldestFirst {
 		q.turn = (q.turn + 1) % turns
 	}
 }
@@ -162,7 +164,8 @@ func (r *Router) handOn(now node.Now, q *sendQueue) {
 		}
 	}
 	if len(q.kept) == 0 {
-		if q.kept = nil; len(r.kept) == 0 {
+		q.kept = nil
+		if len(r.kept) == 0 {
 			r.kept, r.newestKept = nil, 0 // A map never shrinks.
 		}
 		return

@@ -91,7 +91,8 @@ func (r *Router) locate(all *[locatedAtOnce]located, readings []reading.Reading,
 		second := reading.SecondOf(in.Time)
 		cell, block, record := packed.Pack(g, in, second)
 		at.second, at.record = second, record
-		if at.lane = r.routes.homeLanes.of(cell); at.lane == nil {
+		at.lane = r.routes.homeLanes.of(cell)
+		if at.lane == nil {
 			at.lane = r.findLane(cell, block, in.Vehicle, second, ages.isDelayed(second))
 		}
 	}

@@ -82,7 +82,8 @@ func (r *Router) ApplyGroups(now node.Now, rows map[city.StationID]view.Group) {
 
 // forgetFormerLeader drops a leader that has no vote in its group. A stolen one would not say that it no longer leads.
 func (r *Router) forgetFormerLeader(now node.Now, q *sendQueue) {
-	if q.named = ""; !r.hasVote(q.leader, q.group) {
+	q.named = ""
+	if !r.hasVote(q.leader, q.group) {
 		r.SetLeader(now, q.group, "")
 	}
 }
@@ -99,7 +100,8 @@ func (r *Router) Lost(now node.Now, peer string) {
 		if !slices.ContainsFunc(r.View.StationsOf(q.group), isPeer) {
 			continue
 		}
-		if q.watchedUntil = 0; q.leader == "" && len(q.batches) > 0 {
+		q.watchedUntil = 0
+		if q.leader == "" && len(q.batches) > 0 {
 			q.askAt = min(q.askAt, now.Mono+askAgainAfter)
 			r.wake = min(r.wake, q.askAt)
 		}

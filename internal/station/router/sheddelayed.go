@@ -85,7 +85,8 @@ func (r *Router) sendShedLots(now node.Now, q *sendQueue, out *outbox.Outbox[wir
 		f := out.For(q.leader)
 		shed := wire.DelayedShed{Group: q.group, Second: second}
 		for _, lot := range q.shedLots[second] {
-			if lot.Cells = lot.cells.Rows(); !r.lotBudget.Take(now, r.Uplink(), &lot.ShedLot, 1) {
+			lot.Cells = lot.cells.Rows()
+			if !r.lotBudget.Take(now, r.Uplink(), &lot.ShedLot, 1) {
 				shed.Lots = nil
 				break
 			}

@@ -178,10 +178,12 @@ func (b *sorter) sortBySpeed(batches []packed.Batch, hasAttributes, hasTags, wit
 	if hasAttributes {
 		b.attributesBySpeed = append(b.attributesBySpeed, make([]reading.Attributes, n)...)
 	}
-	if b.agesBySpeed = b.agesBySpeed[:0]; hasAges {
+	b.agesBySpeed = b.agesBySpeed[:0]
+	if hasAges {
 		b.agesBySpeed = resize(b.agesBySpeed, n)
 	}
-	if b.tagsBySpeed = b.tagsBySpeed[:0]; hasTags {
+	b.tagsBySpeed = b.tagsBySpeed[:0]
+	if hasTags {
 		b.tagsBySpeed = append(b.tagsBySpeed, make([]reading.Tag, n)...)
 	}
 	for _, batch := range batches {
@@ -228,7 +230,8 @@ func (b *sorter) sortByCell(to *frame.Share, cells *[packed.BlockCells]uint32) {
 		at := cells[word>>packed.PlaceShift]
 		cells[word>>packed.PlaceShift] = at + 1
 		speeds[at] = reading.Speed(word % (1 << packed.SpeedBits))
-		if x[at], y[at] = uint16(word>>packed.XShift), uint16(word>>packed.YShift); i < len(b.attributesBySpeed) {
+		x[at], y[at] = uint16(word>>packed.XShift), uint16(word>>packed.YShift)
+		if i < len(b.attributesBySpeed) {
 			to.Attributes[at] = b.attributesBySpeed[i]
 		}
 		if i < len(b.tagsBySpeed) {

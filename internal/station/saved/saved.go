@@ -121,7 +121,8 @@ func (r Readings) In(id packed.Block, salt uint64) func(packed.Record) bool {
 		b.batches = nil
 	}
 	return func(r packed.Record) bool {
-		if b.searches += len(b.sorted); b.searches > b.count/indexedPerSearch && len(b.sorted) > 0 {
+		b.searches += len(b.sorted)
+		if b.searches > b.count/indexedPerSearch && len(b.sorted) > 0 {
 			b.indexAll(salt)
 		}
 		return b.index.has(r) || b.hasSorted(r)

@@ -63,7 +63,8 @@ func (w *Watch) Note(now node.Now, router string, b packed.Batch, closed reading
 	}
 	r := &w.routers[i]
 	if b.Second() > r.second {
-		if r.before++; b.Second() != r.second+1 || r.readings < minReadings {
+		r.before++
+		if b.Second() != r.second+1 || r.readings < minReadings {
 			r.before = 0
 		}
 		r.second = b.Second()
@@ -72,7 +73,8 @@ func (w *Watch) Note(now node.Now, router string, b packed.Batch, closed reading
 	if b.Second() == r.second {
 		r.readings += b.Len()
 	}
-	if released = now.Mono < w.until && w.missing(w.second) == ""; released {
+	released = now.Mono < w.until && w.missing(w.second) == ""
+	if released {
 		w.until = now.Mono
 	}
 	return released
@@ -110,7 +112,8 @@ func (w *Watch) Hold(now node.Now, second reading.Second) (until time.Duration, 
 		w.since = now.Mono
 		w.until = now.Mono + w.wait
 	}
-	if hold = now.Mono < w.until; hold {
+	hold = now.Mono < w.until
+	if hold {
 		w.router = router
 	}
 	return w.until, hold

@@ -127,7 +127,8 @@ func TestARealExtractKeepsAllItsRoadAndABoxCropsIt(t *testing.T) {
 		}
 		for _, s := range found.Features {
 			line := streets.Line(s.Geometry.Coordinates)
-			if km += line.Length() / 1000; line.Length() > longest+1 || box != nil && box.Union(line.Bounds()) != *box {
+			km += line.Length() / 1000
+			if line.Length() > longest+1 || box != nil && box.Union(line.Bounds()) != *box {
 				t.Errorf("%s is %.0f m long, within %v", s.ID, line.Length(), line.Bounds().Degrees())
 			}
 		}

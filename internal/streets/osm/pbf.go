@@ -32,7 +32,8 @@ func scanPBF(ctx context.Context, file io.Reader, v visitor) error {
 		var decoders errgroup.Group
 		for i := 0; i < len(blocks) && more; i++ {
 			kind, blob, err := readBlob(file)
-			if more = err == nil; err != io.EOF {
+			more = err == nil
+			if err != io.EOF {
 				decoders.Go(func() error {
 					if err != nil {
 						return err
@@ -217,12 +218,14 @@ func (b *block) decodeWay(message []byte) {
 		b.err = errMalformed
 		return
 	}
-	if w.isRoad = w.isRoad && slices.ContainsFunc(keys, func(key uint64) bool { return string(b.strings[key]) == "highway" }); w.isRoad {
+	w.isRoad = w.isRoad && slices.ContainsFunc(keys, func(key uint64) bool { return string(b.strings[key]) == "highway" })
+	if w.isRoad {
 		all := tags{}
 		for i, key := range keys {
 			all[string(b.strings[key])] = string(b.strings[values[i]])
 		}
-		if w.road, w.isRoad = roadOf(all); w.isRoad {
+		w.road, w.isRoad = roadOf(all)
+		if w.isRoad {
 			w.nodes = b.appendNodes(nil, lists[8], lists[9], lists[10])
 		}
 	}
@@ -239,7 +242,8 @@ func (b *block) appendNodes(nodes []node, ids, lats, lons []uint64) []node {
 	var lat, lon int64
 	nodes = slices.Grow(nodes, len(ids))
 	for i := range ids {
-		if n.id += protowire.DecodeZigZag(ids[i]); len(lats) > 0 {
+		n.id += protowire.DecodeZigZag(ids[i])
+		if len(lats) > 0 {
 			lat, lon = lat+protowire.DecodeZigZag(lats[i]), lon+protowire.DecodeZigZag(lons[i])
 			n.at, n.placed = grid.PointAt(1e-9*float64(b.lonOffset+b.granularity*lon), 1e-9*float64(b.latOffset+b.granularity*lat))
 		}

@@ -30,7 +30,9 @@ func (b *block) fields(message []byte) iter.Seq[field] {
 			if size < 0 {
 				b.err = errMalformed
 				return
-			} else if message = message[n+size:]; !yield(f) {
+			}
+			message = message[n+size:]
+			if !yield(f) {
 				return
 			}
 		}

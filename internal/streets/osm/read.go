@@ -88,8 +88,10 @@ func Read(ctx context.Context, file io.ReadSeeker, box *grid.Box) (e Extract, _ 
 		w := roads[id]
 		delete(roads, id)
 		for i, n := range w.nodes {
-			if all++; !n.placed {
-				if w.nodes[i] = nodes[n.id]; !w.nodes[i].placed {
+			all++
+			if !n.placed {
+				w.nodes[i] = nodes[n.id]
+				if !w.nodes[i].placed {
 					missing++
 				}
 			}

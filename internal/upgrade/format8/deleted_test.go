@@ -29,7 +29,8 @@ type dyingStore struct {
 var errKilled = errors.New("killed")
 
 func (s *dyingStore) change(do func() error) error {
-	if s.left--; s.left < 0 {
+	s.left--
+	if s.left < 0 {
 		return errKilled
 	}
 	return do()

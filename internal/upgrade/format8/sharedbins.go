@@ -29,7 +29,8 @@ const (
 // The history's store must be as it is, without earlier folders.
 func SharedBins(ctx context.Context, h *history.History) (spans []view.Span, compared bool, _ error) {
 	notes, err := h.Store.List(ctx, path.Join(h.Cluster, comparedFolder))
-	if compared = slices.ContainsFunc(notes, func(e store.Entry) bool { return e.Name == comparedFile }); compared || err != nil {
+	compared = slices.ContainsFunc(notes, func(e store.Entry) bool { return e.Name == comparedFile })
+	if compared || err != nil {
 		return nil, compared, err
 	}
 	folders, err := h.Store.List(ctx, "")
@@ -107,7 +108,8 @@ func sharedWith(ctx context.Context, h, other *history.History, days []reading.S
 		return nil, nil
 	}
 	own, err := h.Days(ctx)
-	if days = slices.DeleteFunc(days, func(d reading.Second) bool { return !slices.Contains(own, d) }); len(days) == 0 || err != nil {
+	days = slices.DeleteFunc(days, func(d reading.Second) bool { return !slices.Contains(own, d) })
+	if len(days) == 0 || err != nil {
 		return nil, err
 	}
 	ours, err := originsOn(ctx, h, days[0])

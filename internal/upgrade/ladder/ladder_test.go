@@ -305,8 +305,11 @@ func TestNoSecondIsStatedThatTheHomesNewEpochCouldChange(t *testing.T) {
 				}
 				if arrival, known := group.Arrival(group.Peer(before, 0), r.own, logged); !known {
 					withheld++
-				} else if stated++; arrival != got[r] {
-					t.Fatalf("before its home has begun, %+v is said to arrive in %d. It does in %d", r, arrival, got[r])
+				} else {
+					stated++
+					if arrival != got[r] {
+						t.Fatalf("before its home has begun, %+v is said to arrive in %d. It does in %d", r, arrival, got[r])
+					}
 				}
 				if arrival, known := maker.Of(id).Arrival(maker.Of(0), r.own, logged); !known || arrival != got[r] {
 					t.Fatalf("afterwards %+v is said to arrive in %d (%t). It does in %d", r, arrival, known, got[r])

@@ -72,7 +72,8 @@ func (d *decoder) Append(dst, compressed []byte) ([]byte, error) {
 // readSizes reads what comes before the first batch.
 func readSizes(r *bitpack.Reader) (vehicles, size uint64, err error) {
 	limit := maxExpansion * uint64(len(r.Rest))
-	if vehicles, size = r.Uvarint(), r.Uvarint(); size > limit {
+	vehicles, size = r.Uvarint(), r.Uvarint()
+	if size > limit {
 		r.Fail()
 	}
 	return vehicles, size, r.Err
@@ -91,7 +92,8 @@ func (c *chunk) read(r *bitpack.Reader, count, rowSize int, vehicles uint64) {
 	numbers, number, known := c.numbers[:count], c.number, vehicles
 	r.Column(numbers)
 	for i, gap := range numbers {
-		if number += uint64(gap); number == known {
+		number += uint64(gap)
+		if number == known {
 			known++
 		} else if number > known {
 			r.Fail()

@@ -120,7 +120,8 @@ func (l *Logs) take(f *fetch, chunk []byte) {
 	// The sender may have begun from another's snapshot, so that this disk alone has some earlier readings.
 	for _, own := range l.copies {
 		earlier := own.record
-		if earlier.Entries = slices.Clone(own.Entries); own.id() == id && c.join(&earlier) {
+		earlier.Entries = slices.Clone(own.Entries)
+		if own.id() == id && c.join(&earlier) {
 			c.Base.Snapshot = own.Base.Snapshot
 		}
 	}

@@ -130,7 +130,8 @@ func convertFrames(folder disk.Folder) error {
 		var converted []byte
 		for len(old) > prefixSize && int(le.Uint32(old)) <= len(old)-prefixSize {
 			b, sum := old[prefixSize:][:le.Uint32(old)], le.Uint64(old[4:])
-			if old = old[prefixSize+len(b):]; len(b) > 0 && xxhash.Sum64(b) == sum {
+			old = old[prefixSize+len(b):]
+			if len(b) > 0 && xxhash.Sum64(b) == sum {
 				converted = appendConverted(converted, b)
 			}
 		}

@@ -19,7 +19,8 @@ func (l *ledger) retained() reading.Second { return l.sealed - reading.Second(l.
 
 func (l *ledger) seal(through reading.Second) {
 	first := max(l.sealed+1, l.known)
-	if l.sealed = max(l.sealed, through); l.framed == nil {
+	l.sealed = max(l.sealed, through)
+	if l.framed == nil {
 		return
 	}
 	if first < l.retained() {

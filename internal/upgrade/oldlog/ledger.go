@@ -84,7 +84,8 @@ func (l *ledger) restore(s state) {
 	}
 	l.peers = append(s.Peers, s.Former...)
 	for _, p := range l.peers {
-		if p.released = p.Confirmed + uint64(len(p.Unconfirmed)); l.format1 {
+		p.released = p.Confirmed + uint64(len(p.Unconfirmed))
+		if l.format1 {
 			p.ID = p.Party
 		}
 	}

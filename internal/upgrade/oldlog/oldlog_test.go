@@ -285,7 +285,8 @@ func TestAnUpgradeKeepsEveryStatusThroughPowerCutsAndOneBadDisk(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
 		w, order, committed := newWorld(t, seed)
 		bad, present, horizon := order[w.IntN(2)], w.used-4, first+reading.Second(w.IntN(2))*1000
-		switch w.faulty = true; seed % 4 {
+		w.faulty = true
+		switch seed % 4 {
 		case 0: // All clocks are an hour behind.
 			present -= 3600
 		case 1:

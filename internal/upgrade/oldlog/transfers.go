@@ -256,7 +256,8 @@ func (l *ledger) adopt(o offer) {
 	l.extendLease(p, o.Lease)
 	var gained []transfer
 	for _, r := range releases[p.Adopted-o.Before:] {
-		switch p.Adopted++; {
+		p.Adopted++
+		switch {
 		case l.isHome(r.Cell):
 			gained = append(gained, l.cut(r.Cell, r.Slots, r.From, func(t transfer) bool {
 				return t.To == p.ID.Group && (p.Former && t.Until == p.End || !p.Former && t.open())

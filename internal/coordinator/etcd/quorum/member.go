@@ -84,7 +84,8 @@ func (m *Member) Hear(url string, peer Status) {
 	if url != m.places[peer.Name].URL || !slices.Contains(m.names, peer.Name) {
 		return
 	}
-	if m.peers[peer.Name] = &peer; !m.own.hears(peer) {
+	m.peers[peer.Name] = &peer
+	if !m.own.hears(peer) {
 		m.own.Hears = slices.Sorted(maps.Keys(m.peers))
 	}
 	if peer.Membership.Generation > m.newest.Generation && !m.isStranger(&peer) {
@@ -123,7 +124,8 @@ func (m *Member) Next(now time.Duration, led, leads bool) (step Step) {
 	default:
 		step = m.whileOut(now)
 	}
-	if m.busy = step.Action > Alarm; m.busy {
+	m.busy = step.Action > Alarm
+	if m.busy {
 		m.obstacle = obstacle{text: busyWithDisk}
 	}
 	return step
@@ -186,7 +188,8 @@ func (m *Member) supersededAt(peer Status) bool {
 // whileRunning takes the member out of Raft when its generation is over, for a change, or when it can elect no leader and a peer could vote with it.
 // It stays while too few answer for a generation to begin. If a majority may still be in Raft, they get time for an election first, which is quicker.
 func (m *Member) whileRunning(now time.Duration, led, leads bool) Step {
-	if m.own.Leaderless = !led; led {
+	m.own.Leaderless = !led
+	if led {
 		m.ledUntil = now
 	}
 	stuck := now-m.ledUntil >= m.election
@@ -202,10 +205,12 @@ func (m *Member) whileRunning(now time.Duration, led, leads bool) Step {
 	out := countIn(m.own.Voters, m.peersThat(func(peer Status) bool { return !peer.Running }))
 	hopeless := len(m.own.Voters)-out < majority(m.own.Voters) || now-m.calledAt >= lastChance*m.election
 	isOver := m.peersThat(func(peer Status) bool { return peer.Generation > m.own.Generation }) != nil
-	if m.change.started = !isOver && m.changeIsDue(now, leads && !paused); m.change.started || isOver || called && stuck && hopeless {
+	m.change.started = !isOver && m.changeIsDue(now, leads && !paused)
+	if m.change.started || isOver || called && stuck && hopeless {
 		return m.leave()
 	}
-	if m.obstacle = (obstacle{}); stuck {
+	m.obstacle = (obstacle{})
+	if stuck {
 		m.obstacle = obstacle{awaits: [][]string{m.own.Voters}}
 	}
 	m.own.Company = len(m.peersThat(m.runsWith))

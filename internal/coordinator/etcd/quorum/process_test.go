@@ -92,7 +92,8 @@ func (p *process) takeStep() {
 		p.inspect()
 	case Superseded:
 		p.say("%s is superseded", p.name)
-		if p.dead = true; p.hosts[p.name].process == p && !p.replaced {
+		p.dead = true
+		if p.hosts[p.name].process == p && !p.replaced {
 			p.fail("%s stopped, though no other process has its name", p.name)
 		}
 		if !slices.ContainsFunc(p.processes, func(q *process) bool { return q.name == p.name && !q.dead }) {
@@ -168,7 +169,8 @@ func (p *process) adopt(step Step, from string) {
 		p.events = append(p.events, event{p.now + p.upTo(p.longestCopy), func() bool {
 			p.onDisk(func() {
 				p.disk.log, p.disk.term, p.disk.voted, p.disk.bad = image.log, image.term, true, false
-				if p.disk.membership = image.membership; step.Action == Begin {
+				p.disk.membership = image.membership
+				if step.Action == Begin {
 					p.disk.term, p.disk.membership = FirstTerm(step.Generation), step.Membership
 					p.say("%s begins with %v after %v", p.name, step.Membership.Voters, step.Membership.Former)
 					p.appendEntry(false)

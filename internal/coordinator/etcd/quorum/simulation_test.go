@@ -42,7 +42,8 @@ func simulateWith(t *testing.T, faults []func(*world, string), usualSeeds uint64
 			w.heal()
 			story(w)
 			if w.failure != "" {
-				if failed++; failed == 1 {
+				failed++
+				if failed == 1 {
 					t.Errorf("seed %d:\n%s\n%s", seed, strings.Join(w.story, "\n"), w.obstacles())
 				}
 			}
@@ -139,7 +140,8 @@ func interrupt(w *world, _ string) {
 	}
 	steps := 1 + w.random.IntN(4*len(w.names))
 	w.onChange = func() {
-		if steps--; steps == 0 {
+		steps--
+		if steps == 0 {
 			for _, name := range w.shuffledNames()[w.random.IntN(len(w.names)):] {
 				w.kill(name)
 			}

@@ -174,7 +174,8 @@ func (w *rule) judge(now node.Now, e *gateway.Event, a *api.Answer) {
 	if endMS <= judgedMS {
 		return
 	}
-	if judgedMS = max(judgedMS, x.EndMS, w.ruler.unmarkedUntilMS); e.Gap == gateway.Expired && endMS > judgedMS {
+	judgedMS = max(judgedMS, x.EndMS, w.ruler.unmarkedUntilMS)
+	if e.Gap == gateway.Expired && endMS > judgedMS {
 		s.miss(now, alert.Missed{FromMS: max(a.FirstEndMS+q.Delay.Millis(), judgedMS), UntilMS: endMS, Windows: true})
 	}
 	w.move(now, s, x, w.against(e).Judge(x.State, e.Place(), a, e.Answer.Flow), alert.SubjectOf(e.Place()))

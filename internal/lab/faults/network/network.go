@@ -161,7 +161,8 @@ func (n *Network) route(from *host, packet []byte) (to *host, delay time.Duratio
 	}
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	if to = n.byAddress[netip.AddrFrom4([4]byte(packet[destination:]))]; to == nil || n.byAddress[from.address] != from {
+	to = n.byAddress[netip.AddrFrom4([4]byte(packet[destination:]))]
+	if to == nil || n.byAddress[from.address] != from {
 		return nil, 0
 	}
 	for _, r := range n.rules {

@@ -103,7 +103,8 @@ func (l *Log) apply(records []byte, s *segment, end int64) {
 			at := location{s, end - int64(len(r.Rest)), size, sum}
 			r.Bytes(size)
 			// Without the entries before it, it is of a second that was cut or moved since, or the disk is damaged.
-			if s.entries++; place == len(k.seconds[second]) {
+			s.entries++
+			if place == len(k.seconds[second]) {
 				k.seconds[second] = append(k.seconds[second], at)
 			} else if place < len(k.seconds[second]) { // A reader may hold the old list.
 				k.seconds[second] = append(k.seconds[second][:place:place], at)

@@ -140,7 +140,8 @@ func places(k *index, dropFrom reading.Second) func(reading.Second) uint32 {
 	added := map[reading.Second]int{}
 	return func(s reading.Second) uint32 {
 		place := added[s]
-		if added[s]++; k != nil && (dropFrom == 0 || s < dropFrom) {
+		added[s]++
+		if k != nil && (dropFrom == 0 || s < dropFrom) {
 			place += len(k.seconds[s])
 		}
 		return uint32(place)
@@ -174,7 +175,8 @@ func (l *Log) roll() (err error) {
 	if err != nil {
 		return err
 	}
-	if l.header.sequence, l.header.previous = s.sequence, 0; len(l.segments) > 0 {
+	l.header.sequence, l.header.previous = s.sequence, 0
+	if len(l.segments) > 0 {
 		l.header.previous = l.newest().used
 	}
 	l.file, l.segments = disk.Uncached(f), append(l.segments, s)
@@ -214,7 +216,8 @@ func (l *Log) checkpoint(all bool) (changes []Change, needless int, err error) {
 	for ; needless < len(ended); needless++ {
 		holdsUp := slices.ContainsFunc(ended[needless:], func(s *segment) bool { return !live[s] && s.entries > 0 })
 		if !all && live[ended[needless]] {
-			if moved++; !holdsUp || moved > maxMoved {
+			moved++
+			if !holdsUp || moved > maxMoved {
 				break
 			}
 		}
@@ -292,7 +295,8 @@ func (l *Log) Read(id epoch.ID, first, last reading.Second) ([][][]byte, error) 
 // Close closes the segment that is being written.
 func (l *Log) Close() error {
 	f := l.file
-	if l.file = nil; f == nil {
+	l.file = nil
+	if f == nil {
 		return nil
 	}
 	return f.Close()

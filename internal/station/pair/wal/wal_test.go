@@ -96,13 +96,15 @@ func TestAPowerCutLosesAtMostTheBatchThatWasBeingWritten(t *testing.T) {
 				}
 			}
 			before := want
-			if want = want.after(changes); !cut {
+			want = want.after(changes)
+			if !cut {
 				continue
 			}
 			d.PowerLoss()
 			var got contents
 			var damaged bool
-			if l, got, damaged = open(t, d, uint64(n+2)); damaged || !maps.Equal(got, want) && (err == nil || !maps.Equal(got, before)) {
+			l, got, damaged = open(t, d, uint64(n+2))
+			if damaged || !maps.Equal(got, want) && (err == nil || !maps.Equal(got, before)) {
 				t.Fatalf("seed %d, step %d: damaged is %v, and the log has %d parts for %d", seed, n, damaged, len(got), len(want))
 			}
 			want = got
