@@ -171,9 +171,3 @@ func (g *group) loansOf(second *ledger.Second, cells []grid.Cell) []ownership.Tr
 	}
 	return loans
 }
-
-// ownsAny reports whether the group has slots of any of some cells, in the next second to be sealed.
-func (w *writer) ownsAny(cells []grid.Cell) bool {
-	second := w.open[w.closed+1]
-	return second != nil && slices.ContainsFunc(cells, func(cell grid.Cell) bool { return second.Owned(cell) != 0 })
-}

@@ -49,6 +49,27 @@ func TestLoansFollowThePlanAndCostNoReading(t *testing.T) {
 	}
 }
 
+// The router has enough readings to be waited for, and all of them are in the slots that move.
+func TestNoSealWaitsForARouterWhoseReadingsALoanHasTakenElsewhere(t *testing.T) {
+	for _, phase := range phases {
+		t.Run(fmt.Sprint(phase), func(t *testing.T) {
+			c := newRing(t, 1)
+			c.Every(10*ms, func() {
+				if !c.stopped {
+					c.nodes[5].offer(c.newVehicle(0, c.Millis()), c.newVehicle(0, c.Millis()))
+				}
+			})
+			c.Run(5*sec + phase)
+			c.lend(0, view.Transfer{To: 3, Slots: reading.AllSlots})
+			c.Run(8 * sec)
+			c.lend(0)
+			c.Run(8 * sec)
+			c.mustBePrompt(c.Second()-2, 550*ms) // The router is rightly waited for once its traffic stops.
+			c.audit(c.stop())
+		})
+	}
+}
+
 func TestLoansGoOnThroughSwitchesAndHandOversOfBothGroups(t *testing.T) {
 	for _, victim := range []city.StationID{0, 3} {
 		c := newCluster(t, 1)

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/rounds"
 	"github.com/gridline/gridline/internal/station/stragglers"
 )
@@ -26,6 +27,7 @@ const clockRetry = 50 * time.Millisecond
 // So the writer then closes the second with its last commit, tells the mergers at once what that has added, and has the frame and the confirmation ready when the grace ends.
 type sealing struct {
 	stragglers  *stragglers.Watch
+	holding     ledger.Holding // the slots for which those routers are expected
 	home        stragglers.Home
 	speculated  reading.Second // the newest second whose speculative frame was sent
 	closedEarly reading.Second // likewise, that was closed before its grace ended
@@ -50,13 +52,22 @@ func (w *writer) speculate(now node.Now) {
 // closeEarly closes the next second at its last commit, unless a reading that misses that would be lost, or is known to be on its way.
 func (w *writer) closeEarly(now node.Now) {
 	s, at := w.station, w.closed+1
-	if at != s.schedule.Sealing() || at != w.speculated || !w.seat.Writing() || now.Mono < w.firstSealAt || w.stragglers.Awaits(at) || w.home.IsSilent() {
+	if at != s.schedule.Sealing() || at != w.speculated || !w.seat.Writing() || now.Mono < w.firstSealAt || w.expected().Awaits(at) || w.home.IsSilent() {
 		return
 	}
 	if late, _ := w.group.lateOf(at); late > 0 && w.trustsClock(now) {
 		w.close(now, at)
 		w.closedEarly = at
 	}
+}
+
+// expected returns the routers that should have sent readings for the next seal. It goes by that second's slots and not by the plan,
+// since a loan runs on for some seconds after the plan has ended it.
+func (w *writer) expected() *stragglers.Watch {
+	if second := w.second(w.closed + 1); second != nil && second.NoteHolding(&w.holding) {
+		w.stragglers.NoteNewSlots(second.At)
+	}
+	return w.stragglers
 }
 
 // tellLast sends the mergers the readings that came after the speculative frame, once their second has been closed early.
@@ -97,7 +108,7 @@ func (w *writer) seal(now node.Now) time.Duration {
 		if !w.trustsClock(now) {
 			return now.Mono + clockRetry
 		}
-		if until, hold := w.stragglers.Hold(now, w.closed+1); hold {
+		if until, hold := w.expected().Hold(now, w.closed+1); hold {
 			return until
 		}
 		if until, hold := w.home.Hold(now, w.closed+1); hold {

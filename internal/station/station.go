@@ -22,7 +22,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
@@ -237,9 +236,6 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 			w.followHomes()
 			w.tracker.Shards = w.shards
 			w.followPlan(now)
-			if w.ownsAny(slices.AppendSeq(slices.Clone(u.Plan.Drop), maps.Keys(u.Plan.Put))) {
-				w.stragglers.Forget()
-			}
 		}
 	}
 }

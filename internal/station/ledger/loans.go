@@ -123,3 +123,17 @@ func (s *Second) Owned(cell grid.Cell) reading.Slots {
 	block, place := packed.PlaceOf(&s.group.city.Grid, cell)
 	return s.slotsIn(block)[place]
 }
+
+// A Holding names the slots that a group has in one second.
+type Holding struct {
+	shards []city.ShardID
+	loans  []frame.Transfer
+}
+
+// NoteHolding sets h to the second's, and reports whether that has changed it.
+func (s *Second) NoteHolding(h *Holding) (changed bool) {
+	if changed = !slices.Equal(h.shards, s.homes.shards) || !slices.Equal(h.loans, s.loans); changed {
+		*h = Holding{s.homes.shards, slices.Clone(s.loans)}
+	}
+	return changed
+}

@@ -29,6 +29,7 @@ type Watch struct {
 	schedule *rounds.Schedule
 	wait     time.Duration
 	routers  []regularRouter
+	excused  reading.Second // the newest in which no router is expected
 
 	second       reading.Second // the newest whose seal was held
 	since, until time.Duration
@@ -85,11 +86,15 @@ func (w *Watch) NoteLost(peer string) {
 	w.routers = slices.DeleteFunc(w.routers, func(r regularRouter) bool { return r.name == peer })
 }
 
-// Forget is called when slots of the group's cells are to go elsewhere. A router may have had readings only for those.
-func (w *Watch) Forget() { w.routers = nil }
+// NoteNewSlots is called when the group's slots in a second are not those of the one before. A router may have had readings only for
+// those that are gone, and may learn of that only by a refusal. So none is expected in that second or the next.
+func (w *Watch) NoteNewSlots(second reading.Second) { w.excused = second + 1 }
 
 // missing returns a router that is expected to send readings of a second and has not, or "".
 func (w *Watch) missing(second reading.Second) string {
+	if second <= w.excused {
+		return ""
+	}
 	for _, r := range w.routers {
 		if r.second == second-1 && r.readings >= minReadings && r.before >= minSeconds-1 {
 			return r.name
