@@ -40,8 +40,8 @@ type alertAddCommand struct {
 	BelowShareOfUsual *float64          `placeholder:"PERCENT" help:"Fire when it is certainly below this percentage of what it was in this hour of the last two weeks' working days, or weekends."`
 	Bottleneck        bool              `xor:"side,measure" help:"Fire once for each bottleneck on a network, by default that of the query streets. With --below-share-of-usual, only for unusual ones."`
 	MinLength         float64           `placeholder:"METRES" help:"With --bottleneck: only once its queue is so long."`
-	Hold              *flags.Span       `placeholder:"60s" help:"How long that, or a lack of data, must last. By default 60s, or 50s for slow traffic, or none for a bottleneck."`
-	ReportEvery       flags.Span        `placeholder:"30s" help:"The longest time between a vehicle's reports. A silence of over twice that starts a jam's hold time again. By default the query's window."`
+	Hold              *flags.Duration   `placeholder:"60s" help:"How long that, or a lack of data, must last. By default 60s, or 50s for slow traffic, or none for a bottleneck."`
+	ReportEvery       flags.Duration    `placeholder:"30s" help:"The longest time between a vehicle's reports. A silence of over twice that starts a jam's hold time again. By default the query's window."`
 	Webhook           string            `placeholder:"URL" help:"Where to post alerts. The gateways must allow it, with --webhook-allow."`
 	WebhookFormat     string            `enum:",plain,alertmanager,slack" default:"" placeholder:"FORMAT" help:"plain, alertmanager or slack. By default the URL decides."`
 	Label             map[string]string `placeholder:"NAME=VALUE" help:"Labels for routing the alerts."`

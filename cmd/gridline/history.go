@@ -37,13 +37,13 @@ type binFlags struct {
 
 // stepFlags choose bins within a period, and divide them into the rows of a table.
 type stepFlags struct {
-	Step     flags.Span `placeholder:"15m" help:"Give a row for each step of this length. By default one for the whole period."`
-	By       string     `enum:",hour,weekday-hour" default:"" placeholder:"hour|weekday-hour" help:"Give a row for each hour of the day, or of the week."`
-	Days     string     `placeholder:"mon-fri" help:"Only these days."`
-	Hours    string     `placeholder:"7-10" help:"Only these hours: 7-10 is from 7:00 to before 10:00."`
-	Partial  bool       `help:"Use the bins that are there, even if some are missing."`
-	Out      string     `short:"o" type:"path" placeholder:"FILE" help:"Save the table as FILE.csv or FILE.parquet."`
-	Geometry bool       `help:"Give each row of that file the line or area of its place, for QGIS or DuckDB: as GeoParquet, or in CSV as WKT."`
+	Step     flags.Duration `placeholder:"15m" help:"Give a row for each step of this length. By default one for the whole period."`
+	By       string         `enum:",hour,weekday-hour" default:"" placeholder:"hour|weekday-hour" help:"Give a row for each hour of the day, or of the week."`
+	Days     string         `placeholder:"mon-fri" help:"Only these days."`
+	Hours    string         `placeholder:"7-10" help:"Only these hours: 7-10 is from 7:00 to before 10:00."`
+	Partial  bool           `help:"Use the bins that are there, even if some are missing."`
+	Out      string         `short:"o" type:"path" placeholder:"FILE" help:"Save the table as FILE.csv or FILE.parquet."`
+	Geometry bool           `help:"Give each row of that file the line or area of its place, for QGIS or DuckDB: as GeoParquet, or in CSV as WKT."`
 	zoneFlag
 }
 

@@ -51,7 +51,7 @@ func (c *calendar) byDays(row *comparison) bool {
 }
 
 // partLength is the step that divides a row into its days or quarter hours.
-func (c *calendar) partLength(row *comparison) flags.Span {
+func (c *calendar) partLength(row *comparison) flags.Duration {
 	switch {
 	case !c.byDays(row):
 		return 900
@@ -80,7 +80,7 @@ func (c *calendar) parts(row *comparison, side *api.Answer, steps []step) (parts
 // ruleOutChance reads the parts of the rows whose difference may be chance, and gives those their last verdict.
 func (c *historyCompareCommand) ruleOutChance(ctx context.Context, apiClient *client.Client, cal *calendar, rows []comparison) error {
 	var place api.Registered
-	var read map[flags.Span]*[2][]step // of that place, before and after
+	var read map[flags.Duration]*[2][]step // of that place, before and after
 	for i := range rows {
 		row := &rows[i]
 		if row.Verdict != change.Chance {
@@ -92,7 +92,7 @@ func (c *historyCompareCommand) ruleOutChance(ctx context.Context, apiClient *cl
 			continue
 		}
 		if row.Query != place.ID || row.Segment != place.Segment {
-			place, read = api.Registered{ID: row.Query, Segment: row.Segment}, map[flags.Span]*[2][]step{}
+			place, read = api.Registered{ID: row.Query, Segment: row.Segment}, map[flags.Duration]*[2][]step{}
 		}
 		steps := read[finer.Step]
 		if steps == nil {

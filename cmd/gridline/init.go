@@ -17,16 +17,16 @@ import (
 )
 
 type initCommand struct {
-	Extract     string      `arg:"" type:"existingfile" help:"An OpenStreetMap extract, such as CITY.osm.pbf."`
-	Out         string      `short:"o" default:"city.json" placeholder:"FILE" help:"The city file to write. The streets go beside it, in city.streets.geojson."`
-	Box         *box        `placeholder:"W,S,E,N" help:"Take only this part of the extract."`
-	Stations    int         `xor:"stations" placeholder:"N" help:"Propose so many stations. By default one for each 100 km of road, from 3 to 24."`
-	Shards      int         `xor:"stations" placeholder:"N" help:"For a data centre: make so many shards, and no stations. That is the most groups that the cluster can have; 48 suit most."`
-	StationsCSV string      `xor:"stations" type:"existingfile" placeholder:"FILE" help:"Take the stations from a file with the columns lon, lat and perhaps id."`
-	Late        *flags.Span `xor:"late" placeholder:"2m" help:"How late a reading may be: the city's late_s. It can be raised afterwards, but not lowered."`
-	Graces      []graceSpan `xor:"late" hidden:"" help:"Set late_s to the largest of these."`
-	TZ          string      `name:"tz" placeholder:"ZONE" help:"The city's time zone, such as Europe/London. By default the one in which its roads lie."`
-	Overwrite   bool        `help:"Replace the files if they exist."`
+	Extract     string          `arg:"" type:"existingfile" help:"An OpenStreetMap extract, such as CITY.osm.pbf."`
+	Out         string          `short:"o" default:"city.json" placeholder:"FILE" help:"The city file to write. The streets go beside it, in city.streets.geojson."`
+	Box         *box            `placeholder:"W,S,E,N" help:"Take only this part of the extract."`
+	Stations    int             `xor:"stations" placeholder:"N" help:"Propose so many stations. By default one for each 100 km of road, from 3 to 24."`
+	Shards      int             `xor:"stations" placeholder:"N" help:"For a data centre: make so many shards, and no stations. That is the most groups that the cluster can have; 48 suit most."`
+	StationsCSV string          `xor:"stations" type:"existingfile" placeholder:"FILE" help:"Take the stations from a file with the columns lon, lat and perhaps id."`
+	Late        *flags.Duration `xor:"late" placeholder:"2m" help:"How late a reading may be: the city's late_s. It can be raised afterwards, but not lowered."`
+	Graces      []graceSpan     `xor:"late" hidden:"" help:"Set late_s to the largest of these."`
+	TZ          string          `name:"tz" placeholder:"ZONE" help:"The city's time zone, such as Europe/London. By default the one in which its roads lie."`
+	Overwrite   bool            `help:"Replace the files if they exist."`
 	jsonFlag
 }
 

@@ -26,12 +26,12 @@ import (
 )
 
 type loadCommand struct {
-	Rate       int         `group:"Made-up vehicles" help:"Readings a second. By default 1,000 for each station."`
-	Seconds    flags.Span  `group:"Made-up vehicles" placeholder:"SPAN" help:"How long to send for. By default until interrupted."`
-	Seed       uint64      `group:"Made-up vehicles" help:"Seed of the streets and the traffic. By default a new one."`
-	Late       flags.Span  `group:"Made-up vehicles" placeholder:"SPAN" help:"Make a fifth of the vehicles report up to so late."`
-	SurgeAfter *flags.Span `group:"Made-up vehicles" placeholder:"SPAN" help:"Start a surge, as when a stadium empties, after so long. SIGUSR1 does so at any time."`
-	SurgeFor   flags.Span  `group:"Made-up vehicles" default:"60s" help:"How long a surge lasts."`
+	Rate       int             `group:"Made-up vehicles" help:"Readings a second. By default 1,000 for each station."`
+	Seconds    flags.Duration  `group:"Made-up vehicles" placeholder:"DURATION" help:"How long to send for. By default until interrupted."`
+	Seed       uint64          `group:"Made-up vehicles" help:"Seed of the streets and the traffic. By default a new one."`
+	Late       flags.Duration  `group:"Made-up vehicles" placeholder:"DURATION" help:"Make a fifth of the vehicles report up to so late."`
+	SurgeAfter *flags.Duration `group:"Made-up vehicles" placeholder:"DURATION" help:"Start a surge, as when a stadium empties, after so long. SIGUSR1 does so at any time."`
+	SurgeFor   flags.Duration  `group:"Made-up vehicles" default:"60s" help:"How long a surge lasts."`
 
 	Replay    string `group:"Replay" type:"path" placeholder:"FILE" help:"Send a CSV or Parquet file, or a folder of them, in real time. Its columns: vehicle, t_ms, lon, lat, speed_mps, and perhaps heading_deg, class, station and send_ms. Times are offsets."`
 	OriginMS  int64  `group:"Replay" help:"The Unix time of offset 0, a whole second. By default such that sending begins at once."`
@@ -103,7 +103,7 @@ func (c *loadCommand) synthetic(ctx context.Context, place *city.City, summary *
 	if err != nil {
 		return load.Load{}, err
 	}
-	if c.Late > flags.Span(schedule.MaxDelay) {
+	if c.Late > flags.Duration(schedule.MaxDelay) {
 		return load.Load{}, errors.New("--late can be at most 6h")
 	} else if c.Late > 0 {
 		source = load.Delayed(source, time.Duration(c.Late)*time.Second, func(r reading.Reading) bool { return r.Vehicle%5 == 0 })

@@ -33,15 +33,15 @@ type queryCommand struct {
 
 // questionFlags are what is asked, whether once or again and again.
 type questionFlags struct {
-	Area        string       `xor:"area" placeholder:"FILE" help:"GeoJSON geometry, Feature or FeatureCollection; - reads standard input. By default the whole city."`
-	Box         *box         `xor:"area" placeholder:"W,S,E,N" help:"A rectangle, in place of --area."`
-	Width       float64      `placeholder:"METRES" help:"Width of the corridor along a line."`
-	Percentiles []percentile `short:"p" default:"50,85" help:"Percentiles, each from 0 to 100."`
-	Window      flags.Span   `short:"w" default:"60s" help:"Length of the window."`
-	Epsilon     float64      `default:"0.01" help:"Rank error allowed: 0.01 lets p85 be anything from p84 to p86. 0 is exact."`
-	Patience    *flags.Span  `placeholder:"5s" help:"How long to wait for missing data before answering incomplete."`
-	MinSpeed    float64      `placeholder:"SPEED" help:"Leave out slower readings, such as those of standing vehicles."`
-	MinCount    uint64       `placeholder:"N" help:"Withhold answers over fewer readings."`
+	Area        string          `xor:"area" placeholder:"FILE" help:"GeoJSON geometry, Feature or FeatureCollection; - reads standard input. By default the whole city."`
+	Box         *box            `xor:"area" placeholder:"W,S,E,N" help:"A rectangle, in place of --area."`
+	Width       float64         `placeholder:"METRES" help:"Width of the corridor along a line."`
+	Percentiles []percentile    `short:"p" default:"50,85" help:"Percentiles, each from 0 to 100."`
+	Window      flags.Duration  `short:"w" default:"60s" help:"Length of the window."`
+	Epsilon     float64         `default:"0.01" help:"Rank error allowed: 0.01 lets p85 be anything from p84 to p86. 0 is exact."`
+	Patience    *flags.Duration `placeholder:"5s" help:"How long to wait for missing data before answering incomplete."`
+	MinSpeed    float64         `placeholder:"SPEED" help:"Leave out slower readings, such as those of standing vehicles."`
+	MinCount    uint64          `placeholder:"N" help:"Withhold answers over fewer readings."`
 	measureFlags
 	unitFlag
 }
@@ -125,8 +125,8 @@ func readArea(path string) (api.Feature, []api.Feature, error) {
 type queryAddCommand struct {
 	ID string `arg:"" optional:"" help:"The query's id. For a collection of several features, what goes before each one's name."`
 	questionFlags
-	Network string     `xor:"area" placeholder:"NAME" help:"In place of an area: a road network, for each of whose segments there is an answer."`
-	Refresh flags.Span `short:"r" default:"1s" help:"Time between answers."`
+	Network string         `xor:"area" placeholder:"NAME" help:"In place of an area: a road network, for each of whose segments there is an answer."`
+	Refresh flags.Duration `short:"r" default:"1s" help:"Time between answers."`
 	graceFlag
 	History  *bool            `negatable:"" help:"Whether to keep its history. By default it is kept."`
 	Backfill *flags.LocalTime `placeholder:"TIME" help:"Make its history from the archive, back to this time: 2027-03-01, or 30d."`
@@ -326,15 +326,15 @@ func (c *queryShowCommand) Run(ctx context.Context, apiClient *client.Client) er
 }
 
 type queryChangeCommand struct {
-	ID          string       `arg:"" help:"The query's id."`
-	Percentiles []percentile `short:"p" help:"Percentiles, each from 0 to 100."`
-	Above       []float64    `placeholder:"SPEED" help:"Speeds, for the share of readings above each."`
-	Window      *flags.Span  `short:"w" help:"Length of the window."`
-	Refresh     *flags.Span  `short:"r" help:"Time between answers."`
-	Patience    *flags.Span  `placeholder:"5s" help:"How long to wait for missing data before answering incomplete."`
-	Name        *string      `help:"The name that people see."`
-	Limit       *float64     `placeholder:"SPEED" help:"The posted limit, or 0 for none. The share above the limit follows it."`
-	MixedWith   *string      `placeholder:"ROAD" help:"The road whose traffic its area takes in too, or \"\" for none."`
+	ID          string          `arg:"" help:"The query's id."`
+	Percentiles []percentile    `short:"p" help:"Percentiles, each from 0 to 100."`
+	Above       []float64       `placeholder:"SPEED" help:"Speeds, for the share of readings above each."`
+	Window      *flags.Duration `short:"w" help:"Length of the window."`
+	Refresh     *flags.Duration `short:"r" help:"Time between answers."`
+	Patience    *flags.Duration `placeholder:"5s" help:"How long to wait for missing data before answering incomplete."`
+	Name        *string         `help:"The name that people see."`
+	Limit       *float64        `placeholder:"SPEED" help:"The posted limit, or 0 for none. The share above the limit follows it."`
+	MixedWith   *string         `placeholder:"ROAD" help:"The road whose traffic its area takes in too, or \"\" for none."`
 	labelFlag
 	unitFlag
 	jsonFlag

@@ -22,12 +22,12 @@ import (
 
 // roadFlags are those of the commands that watch many stretches of road.
 type roadFlags struct {
-	Percentiles []percentile `short:"p" default:"50,85" help:"Percentiles, each from 0 to 100."`
-	Window      flags.Span   `short:"w" default:"5m" help:"Length of the window."`
-	Refresh     flags.Span   `short:"r" default:"10s" help:"Time between answers."`
-	Epsilon     float64      `default:"0.01" help:"Rank error allowed: 0.01 lets p85 be anything from p84 to p86. 0 is exact."`
-	MinCount    uint64       `placeholder:"N" help:"Withhold answers over fewer readings."`
-	Prefix      string       `help:"Goes before each id, so that a stretch can have a second query."`
+	Percentiles []percentile   `short:"p" default:"50,85" help:"Percentiles, each from 0 to 100."`
+	Window      flags.Duration `short:"w" default:"5m" help:"Length of the window."`
+	Refresh     flags.Duration `short:"r" default:"10s" help:"Time between answers."`
+	Epsilon     float64        `default:"0.01" help:"Rank error allowed: 0.01 lets p85 be anything from p84 to p86. 0 is exact."`
+	MinCount    uint64         `placeholder:"N" help:"Withhold answers over fewer readings."`
+	Prefix      string         `help:"Goes before each id, so that a stretch can have a second query."`
 	labelFlag
 	graceFlag
 	jsonFlag

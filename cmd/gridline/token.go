@@ -50,7 +50,7 @@ func (e expiry) millis(zone *time.Location) int64 {
 	if date, err := time.Parse(time.DateOnly, string(e)); err == nil {
 		return wallclock.Reached(date, zone).UnixMilli()
 	}
-	var span flags.Span
+	var span flags.Duration
 	if span.UnmarshalText([]byte(e)) != nil {
 		return 0
 	}

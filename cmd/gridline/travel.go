@@ -51,7 +51,7 @@ type travelCommand struct {
 	Ends []string `arg:"" name:"place" help:"Where the route begins, any places that it passes, and where it ends."`
 	networkQueryFlag
 	pastFlags
-	Step flags.Span `placeholder:"15m" help:"With --from: give the travel time of each step of this length. By default the period's reliability is given."`
+	Step flags.Duration `placeholder:"15m" help:"With --from: give the travel time of each step of this length. By default the period's reliability is given."`
 	jsonFlag
 	flags.Cluster
 }

@@ -27,11 +27,11 @@ type streamFlags struct {
 	IDs []string `arg:"" name:"id" optional:"" help:"The queries' ids. By default all of them, later ones too."`
 	selectorFlag
 	segmentFlag
-	Search string       `placeholder:"NAME" help:"Only a network's segments whose name or id contains these words."`
-	Box    *box         `placeholder:"W,S,E,N" help:"Only a network's segments that reach into this rectangle."`
-	After  flags.Moment `placeholder:"TIME" help:"Start with the windows that end after this: how long ago (2m), a time today, or RFC 3339. Five minutes are kept."`
-	For    flags.Span   `placeholder:"10m" help:"Stop after so long."`
-	Count  int          `short:"n" help:"Stop after so many answers."`
+	Search string         `placeholder:"NAME" help:"Only a network's segments whose name or id contains these words."`
+	Box    *box           `placeholder:"W,S,E,N" help:"Only a network's segments that reach into this rectangle."`
+	After  flags.Moment   `placeholder:"TIME" help:"Start with the windows that end after this: how long ago (2m), a time today, or RFC 3339. Five minutes are kept."`
+	For    flags.Duration `placeholder:"10m" help:"Stop after so long."`
+	Count  int            `short:"n" help:"Stop after so many answers."`
 	zoneFlag
 	flags.Cluster
 

@@ -36,7 +36,7 @@ func (r *Rows) Build(shares []frame.Share) {
 func (r *Rows) at(cell grid.Cell) []uint64 { return r.before[int(cell)*r.words:][:r.words] }
 
 // Sum sets counts to those of some spans.
-func (r *Rows) Sum(counts []uint64, spans []grid.Span) {
+func (r *Rows) Sum(counts []uint64, spans []grid.CellRange) {
 	counts = counts[:r.words]
 	clear(counts)
 	for _, span := range spans {

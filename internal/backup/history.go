@@ -126,11 +126,11 @@ func (a *restorer) giveHistories(ctx context.Context) error {
 	if a.NoHistory {
 		return nil
 	}
-	heirs, err := a.heirs(ctx)
+	continued, err := a.continuedQueries(ctx)
 	if err != nil {
 		return err
 	}
-	for some := range slices.Chunk(heirs, queriesAtOnce) {
+	for some := range slices.Chunk(continued, queriesAtOnce) {
 		done, err := a.client.ContinueHistory(ctx, api.Continuation{Cluster: a.Cluster, Queries: some, AsOfMS: max(0, a.Taken.UnixMilli()), Replace: a.Replace})
 		if err != nil {
 			return a.unlessRefused(err)
@@ -143,8 +143,8 @@ func (a *restorer) giveHistories(ctx context.Context) error {
 	return nil
 }
 
-// heirs returns the restored queries that count what a backed-up one did. Each history has one: the query with its id, if there is one.
-func (a *restorer) heirs(ctx context.Context) (heirs []api.ContinuedQuery, _ error) {
+// continuedQueries returns the restored queries that count what a backed-up one did. Each history has one: the query with its id, if there is one.
+func (a *restorer) continuedQueries(ctx context.Context) (continued []api.ContinuedQuery, _ error) {
 	same, err := a.sameCluster(ctx)
 	if err != nil {
 		return nil, err
@@ -163,7 +163,7 @@ func (a *restorer) heirs(ctx context.Context) (heirs []api.ContinuedQuery, _ err
 	}
 	give := func(id string, generation uint64) {
 		if !same || generation != restored[id].FirstGeneration {
-			heirs = append(heirs, api.ContinuedQuery{Query: id, Generation: generation})
+			continued = append(continued, api.ContinuedQuery{Query: id, Generation: generation})
 		}
 		delete(subjects, id)
 	}
@@ -191,5 +191,5 @@ func (a *restorer) heirs(ctx context.Context) (heirs []api.ContinuedQuery, _ err
 	default:
 		a.note("%d queries begin a new history, since none was left with their area, filters, weight and epsilon.", len(subjects))
 	}
-	return heirs, nil
+	return continued, nil
 }

@@ -12,7 +12,7 @@ import (
 func TestTheStatusListsTheMasksForABackup(t *testing.T) {
 	w, _ := runWithoutArchive(t)
 	first := w.view().Cluster.First
-	w.expect(nil, control.Request{Mask: &control.Mask{Group: 1, Seconds: view.Span{From: first, Through: first + 3}}})
+	w.expect(nil, control.Request{Mask: &control.Mask{Group: 1, Seconds: view.SecondRange{From: first, Through: first + 3}}})
 	if got := w.expect(nil, control.Request{Status: true}).Status.Masks; !slices.Equal(got, []api.Mask{{Group: 1, Span: api.Span{FromMS: first.Millis(), ToMS: (first + 4).Millis()}}}) {
 		t.Errorf("%+v", got)
 	}
@@ -21,7 +21,7 @@ func TestTheStatusListsTheMasksForABackup(t *testing.T) {
 func TestAClusterContinuesOneHistoryAndThenGivesOutKeysOfItsOwn(t *testing.T) {
 	w, _ := runWithoutArchive(t)
 	w.expect(nil, control.Request{SkipKeys: true})
-	s := view.Succession{Earlier: []view.EarlierFolder{{Cluster: "old", Until: 5}}, Move: view.Span{From: 7, Through: 9}}
+	s := view.Succession{Earlier: []view.EarlierFolder{{Cluster: "old", Until: 5}}, Move: view.SecondRange{From: 7, Through: 9}}
 	w.expect(nil, control.Request{Succession: &s})
 	s.Move.Through--
 	w.expect(nil, control.Request{Succession: &s})

@@ -19,7 +19,7 @@ type masks struct {
 	reaches map[city.StationID]*reach // those that have been needed since any group changed
 
 	// From the best informed merger, since the gateway may not hear the coordinators either.
-	heard        []view.Span
+	heard        []view.SecondRange
 	heardChanges int
 }
 
@@ -43,7 +43,7 @@ func (m *masks) apply(groups map[city.StationID]view.Group) {
 }
 
 // HeardMasks returns the seconds that are masked in some group, if a merger knows of later changes than the view.
-func (g *Gateway) HeardMasks() []view.Span {
+func (g *Gateway) HeardMasks() []view.SecondRange {
 	if g.masks.heardChanges <= g.masks.changes {
 		return nil
 	}
@@ -52,7 +52,7 @@ func (g *Gateway) HeardMasks() []view.Span {
 
 // mayBeMasked reports whether a window of a query may need a masked second.
 func (g *Gateway) mayBeMasked(q *view.Query, end reading.Second) bool {
-	overlaps := func(s view.Span) bool { return s.From < end && end-reading.Second(q.Window) <= s.Through }
+	overlaps := func(s view.SecondRange) bool { return s.From < end && end-reading.Second(q.Window) <= s.Through }
 	for id, group := range g.masks.byGroup {
 		if slices.ContainsFunc(group.Spans, overlaps) && g.masks.reachOf(g.view, id).has(g.view.City, q) {
 			return true
@@ -98,7 +98,7 @@ func (r *reach) has(c *city.City, q *view.Query) bool {
 }
 
 // hear takes what a merger knew of the masks, and reports whether that is all that the gateway does.
-func (m *masks) hear(changes int, masked []view.Span) bool {
+func (m *masks) hear(changes int, masked []view.SecondRange) bool {
 	if changes > m.heardChanges {
 		m.heard, m.heardChanges = masked, changes
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-var firstSeconds = view.Span{From: testStart, Through: testStart + 2}
+var firstSeconds = view.SecondRange{From: testStart, Through: testStart + 2}
 
 func (h *harness) maskFirstSeconds(group city.StationID) {
 	u := &view.Update{}
@@ -31,7 +31,7 @@ func TestAMaskHoldsAtAGatewayThatHearsOfItFromOneMergerAlone(t *testing.T) {
 	h, q, s := begin(t)
 	masked := incompleteAnswer(q, 11, 0.8, 1)
 	informed := h.batch(h.b, masked.Append(nil))
-	informed.MaskChanges, informed.Masked = 1, []view.Span{firstSeconds}
+	informed.MaskChanges, informed.Masked = 1, []view.SecondRange{firstSeconds}
 	h.deliver(h.b, &informed)
 	h.send(h.a, completeAnswer(q, 11))
 	h.until(17)

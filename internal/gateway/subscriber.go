@@ -269,8 +269,8 @@ func (s *Subscriber) Confirm() {
 }
 
 func (s *Subscriber) detach(c *cursor) {
-	if heir := c.successor; heir != nil {
-		heir.earlier = c.position()
+	if next := c.successor; next != nil {
+		next.earlier = c.position()
 	}
 	s.cursors[len(s.cursors)-1].inSubscriber = c.inSubscriber
 	s.cursors, s.dues = swapOut(s.cursors, c.inSubscriber), swapOut(s.dues, c.inSubscriber)

@@ -25,13 +25,13 @@ type unit rune
 const ofHour, ofDay, ofMonth unit = 'h', 'd', 'm'
 
 // monthOf returns the month that has a second.
-func monthOf(s reading.Second) span {
+func monthOf(s reading.Second) timeRange {
 	year, month, _ := time.Unix(int64(s), 0).UTC().Date()
 	first := time.Date(year, month, 1, 0, 0, 0, 0, time.UTC)
-	return span{reading.Second(first.Unix()), reading.Second(first.AddDate(0, 1, 0).Unix())}
+	return timeRange{reading.Second(first.Unix()), reading.Second(first.AddDate(0, 1, 0).Unix())}
 }
 
-func dayAt(midnight reading.Second) span { return span{midnight, midnight + day} }
+func dayAt(midnight reading.Second) timeRange { return timeRange{midnight, midnight + day} }
 
 // A catalog is the files of some days, by their midnights. They are either those of one query on a network, or those of all other queries.
 type catalog struct {
@@ -124,7 +124,7 @@ func (c *catalog) midnights() []reading.Second {
 }
 
 // digest is a hash of the names of some days' files. Those have a hash of their contents, so it changes with any bin.
-func (c *catalog) digest(days span) uint64 {
+func (c *catalog) digest(days timeRange) uint64 {
 	hash := xxhash.New()
 	add := func(e *store.Entry) {
 		_, _ = hash.WriteString(e.Name)
@@ -145,7 +145,7 @@ func (c *catalog) digest(days span) uint64 {
 }
 
 // current returns, in order, the files of sums that were made from just the bins that some days have now. It is nil unless they are all there.
-func (c *catalog) current(u unit, days span) (files []sumFile) {
+func (c *catalog) current(u unit, days timeRange) (files []sumFile) {
 	digest, next := c.digest(days), uint64(0)
 	for _, f := range c.sums[days.from] {
 		if f.unit != u || f.digest != digest || f.first != next {

@@ -52,7 +52,7 @@ func (h *History) answerAtBestCutoffs(ctx context.Context, queries []*view.Query
 }
 
 // reads reports false for a span without any step that is to be read again.
-func (p *Period) reads(s span) bool {
+func (p *Period) reads(s timeRange) bool {
 	for step := range p.earlier {
 		if start, end := p.Span(step); start < s.to && s.from < end {
 			return true

@@ -13,8 +13,8 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A span is the seconds from one up to another.
-type span struct{ from, to reading.Second }
+// A timeRange is the seconds from `from` up to, but not including, `to`.
+type timeRange struct{ from, to reading.Second }
 
 // confirmExpiry moves the time of expiry back to where the store agrees, since that time comes from a clock, and the store is the only copy.
 // A day goes only when the bins of later days cover as long as bins are kept, and a day more. Only bins that were observed count,
@@ -47,18 +47,18 @@ func (h *History) confirmExpiry(ctx context.Context, days map[reading.Second][]s
 
 // secondsOf returns how many seconds of a day lie in the span of a file, or if it is to read them, in a bin that was observed.
 func (h *History) secondsOf(ctx context.Context, files []file, readBins bool) (reading.Second, error) {
-	oldest := map[span][]file{} // of the files with one span, those with the oldest query
+	oldest := map[timeRange][]file{} // of the files with one span, those with the oldest query
 	for _, f := range files {
-		if others := oldest[span{f.from, f.to}]; others == nil || f.first < others[0].first {
-			oldest[span{f.from, f.to}] = []file{f}
+		if others := oldest[timeRange{f.from, f.to}]; others == nil || f.first < others[0].first {
+			oldest[timeRange{f.from, f.to}] = []file{f}
 		} else if f.first == others[0].first {
-			oldest[span{f.from, f.to}] = append(others, f)
+			oldest[timeRange{f.from, f.to}] = append(others, f)
 		}
 	}
 	if !readBins {
 		return covered(slices.Collect(maps.Keys(oldest))), nil
 	}
-	spans := map[span]bool{}
+	spans := map[timeRange]bool{}
 	for _, f := range slices.Concat(slices.Collect(maps.Values(oldest))...) {
 		if err := h.addSpans(ctx, f, spans); err != nil && !errors.Is(err, fs.ErrNotExist) { // one that was just compacted counts next time
 			return 0, err
@@ -69,12 +69,12 @@ func (h *History) secondsOf(ctx context.Context, files []file, readBins bool) (r
 
 // addSpans adds the seconds of a file's observed bins to a set. Every query lacks the time that a clock skips, so of a large file
 // it reads only the first queries. Before and after all of their bins, it believes the file's name.
-func (h *History) addSpans(ctx context.Context, f file, spans map[span]bool) error {
+func (h *History) addSpans(ctx context.Context, f file, spans map[timeRange]bool) error {
 	enough := errors.New("enough has been read")
-	left, read := 2*day, span{f.to, f.from}
+	left, read := 2*day, timeRange{f.to, f.from}
 	err := h.merge(ctx, []file{f}, &everything, true, func(b *Bin) error {
-		bin := span{b.Start(), b.Start() + reading.Second(b.Seconds)}
-		read = (span{min(read.from, bin.from), max(read.to, bin.to)})
+		bin := timeRange{b.Start(), b.Start() + reading.Second(b.Seconds)}
+		read = (timeRange{min(read.from, bin.from), max(read.to, bin.to)})
 		if b.Observed == 0 {
 			return nil
 		}
@@ -88,13 +88,13 @@ func (h *History) addSpans(ctx context.Context, f file, spans map[span]bool) err
 	if err != enough {
 		return err
 	}
-	spans[span{f.from, read.from}], spans[span{read.to, f.to}] = true, true
+	spans[timeRange{f.from, read.from}], spans[timeRange{read.to, f.to}] = true, true
 	return nil
 }
 
 // covered returns how many seconds lie in any of some spans. It sorts them.
-func covered(spans []span) (seconds reading.Second) {
-	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+func covered(spans []timeRange) (seconds reading.Second) {
+	slices.SortFunc(spans, func(a, b timeRange) int { return cmp.Compare(a.from, b.from) })
 	var end reading.Second
 	for _, s := range spans {
 		seconds += max(0, s.to-max(s.from, end))

@@ -9,7 +9,7 @@ import (
 )
 
 // Masked are the seconds that are masked in any group. A bin does not say which groups it needed, so all that overlap them are taken as missing.
-type Masked []view.Span
+type Masked []view.SecondRange
 
 // MaskedIn returns those of a view, in order.
 func MaskedIn(v *view.View) (m Masked) {
@@ -17,7 +17,7 @@ func MaskedIn(v *view.View) (m Masked) {
 	for _, g := range v.Groups {
 		m = append(m, g.Masks.Spans...)
 	}
-	slices.SortFunc(m, func(a, b view.Span) int {
+	slices.SortFunc(m, func(a, b view.SecondRange) int {
 		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Through, b.Through))
 	})
 	return slices.Compact(m)
@@ -25,7 +25,7 @@ func MaskedIn(v *view.View) (m Masked) {
 
 // overlaps reports whether any second from one up to another is masked.
 func (m Masked) overlaps(from, to reading.Second) bool {
-	return slices.ContainsFunc(m, func(s view.Span) bool { return from <= s.Through && s.From < to })
+	return slices.ContainsFunc(m, func(s view.SecondRange) bool { return from <= s.Through && s.From < to })
 }
 
 // has spares an imported bin, since that is how masked time is replaced.

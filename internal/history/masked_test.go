@@ -72,7 +72,7 @@ func TestTheRemovalOfAQuerysHistoryTakesItsDisputedBinsToo(t *testing.T) {
 func TestMaskedBinsAreMissingAndComeBackAfterACompaction(t *testing.T) {
 	f := newFixture(t)
 	start := reading.SecondOf(saturday.UnixMilli())
-	masks := view.Masks{Spans: []view.Span{{From: start + binS + 1, Through: start + binS + 1}}}
+	masks := view.Masks{Spans: []view.SecondRange{{From: start + binS + 1, Through: start + binS + 1}}}
 	for _, masked := range []bool{true, false} {
 		f.Masked = nil
 		if masked {
@@ -90,11 +90,11 @@ func TestMaskedBinsAreMissingAndComeBackAfterACompaction(t *testing.T) {
 func TestAMaskSpoilsJustTheBinsThatItTouches(t *testing.T) {
 	f := newFixture(t)
 	start := reading.SecondOf(saturday.UnixMilli())
-	for last, span := range map[int]view.Span{
+	for last, span := range map[int]view.SecondRange{
 		1: {From: start + binS, Through: start + 2*binS - 1},
 		2: {From: start + 2*binS - 1, Through: start + 2*binS},
 	} {
-		f.Masked = MaskedIn(&view.View{Groups: map[city.StationID]view.Group{0: {Masks: view.Masks{Spans: []view.Span{span}}}}})
+		f.Masked = MaskedIn(&view.View{Groups: map[city.StationID]view.Group{0: {Masks: view.Masks{Spans: []view.SecondRange{span}}}}})
 		for step, a := range f.ask(api.HistoryRequest{FromMS: start.Millis(), ToMS: (start + 4*binS).Millis(), StepS: binS})[0] {
 			if masked := 1 <= step && step <= last; masked != (a.Status == answer.Incomplete) {
 				t.Errorf("with %+v masked, step %d: %+v", span, step, a)

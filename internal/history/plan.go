@@ -4,19 +4,19 @@ import "github.com/gridline/gridline/internal/model/reading"
 
 // A source is a day or a month that a request reads.
 type source struct {
-	span
+	timeRange
 	sums []sumFile // nil if its bins must be read
 }
 
 // plan returns what is to be read for a period: of each day that has a selected bin, the coarsest sums that give the same answers as its bins.
 func (h *History) plan(c *catalog, p *Period) (sources []source) {
-	usable := func(u unit, days span, length reading.Second) []sumFile {
+	usable := func(u unit, days timeRange, length reading.Second) []sumFile {
 		files := c.current(u, days)
 		if files == nil || h.Masked.overlaps(days.from, days.to) {
 			return nil
 		}
 		for from := days.from; from < days.to; from += length {
-			if step := p.stepOfAll(span{from, from + length}); step == severalSteps || step != noStep && lastArrivalOf(files) >= p.arrivedBefore(step).Millis() {
+			if step := p.stepOfAll(timeRange{from, from + length}); step == severalSteps || step != noStep && lastArrivalOf(files) >= p.arrivedBefore(step).Millis() {
 				return nil
 			}
 		}
@@ -27,15 +27,15 @@ func (h *History) plan(c *catalog, p *Period) (sources []source) {
 		if midnight < end || !p.reads(dayAt(midnight)) || p.stepOfAll(dayAt(midnight)) == noStep {
 			continue
 		}
-		s := source{span: monthOf(midnight)}
+		s := source{timeRange: monthOf(midnight)}
 		if s.from >= end {
-			s.sums = usable(ofMonth, s.span, s.to-s.from)
+			s.sums = usable(ofMonth, s.timeRange, s.to-s.from)
 		}
 		if s.sums == nil {
 			s = source{dayAt(midnight), usable(ofDay, dayAt(midnight), day)}
 		}
 		if s.sums == nil {
-			s.sums = usable(ofHour, s.span, hour)
+			s.sums = usable(ofHour, s.timeRange, hour)
 		}
 		sources, end = append(sources, s), s.to
 	}
@@ -46,7 +46,7 @@ func (h *History) plan(c *catalog, p *Period) (sources []source) {
 const noStep, severalSteps = -1, -2
 
 // stepOfAll returns the step that has all the bins of some whole hours.
-func (p *Period) stepOfAll(hours span) int {
+func (p *Period) stepOfAll(hours timeRange) int {
 	stepOf := func(start reading.Second) int {
 		if step, selected := p.StepOf(start); selected && p.from <= start && start < p.to {
 			return step

@@ -150,10 +150,10 @@ func (h *History) purgeSegments(ctx context.Context, midnight reading.Second, ge
 
 // secondsOfSegments is secondsOf for a day's files of segments.
 func (h *History) secondsOfSegments(ctx context.Context, files []segmentFile, readBins bool) (reading.Second, error) {
-	var spans []span
+	var spans []timeRange
 	for _, file := range files {
 		if !readBins {
-			spans = append(spans, span{file.from, file.to})
+			spans = append(spans, timeRange{file.from, file.to})
 			continue
 		}
 		f, err := h.openSegments(ctx, file, 4<<10)
@@ -164,7 +164,7 @@ func (h *History) secondsOfSegments(ctx context.Context, files []segmentFile, re
 		}
 		for _, b := range f.Batches {
 			if b.Observed {
-				spans = append(spans, span{b.Arrival, b.Arrival + f.Seconds})
+				spans = append(spans, timeRange{b.Arrival, b.Arrival + f.Seconds})
 			}
 		}
 	}

@@ -23,8 +23,8 @@ const (
 const UnknownGroup = -1
 
 // SecondsOf returns those that a mask touches.
-func SecondsOf(m api.Mask) view.Span {
-	return view.Span{From: reading.SecondOf(m.FromMS), Through: reading.SecondOf(m.ToMS - 1)}
+func SecondsOf(m api.Mask) view.SecondRange {
+	return view.SecondRange{From: reading.SecondOf(m.FromMS), Through: reading.SecondOf(m.ToMS - 1)}
 }
 
 // A StoredMask is one of the store's.
@@ -55,7 +55,7 @@ func LostMasks(v *view.View, stored []StoredMask) (lost []control.Mask) {
 func (h *History) StoredMasks(ctx context.Context) (masks []StoredMask, _ error) {
 	entries, err := h.Store.List(ctx, path.Join(h.Cluster, masksFolder))
 	for _, e := range entries {
-		s, group, changes := view.Span{}, UnknownGroup, 0
+		s, group, changes := view.SecondRange{}, UnknownGroup, 0
 		if fields, _ := fmt.Sscanf(e.Name, maskName+groupOfMask+changesOfMask, &s.From, &s.Through, &group, &changes); fields >= 2 {
 			masks = append(masks, StoredMask{api.Mask{Group: group, Span: api.Span{FromMS: s.From.Millis(), ToMS: (s.Through + 1).Millis()}}, changes})
 		}

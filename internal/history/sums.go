@@ -63,7 +63,7 @@ func (h *History) sum(ctx context.Context, c *catalog, settled time.Time) error 
 		}
 		c = cmp.Or(catalogs[c.network], new(catalog))
 	}
-	var month span
+	var month timeRange
 	for _, midnight := range c.midnights() {
 		if midnight < month.to {
 			continue
@@ -98,7 +98,7 @@ func (h *History) removeStaleSums(ctx context.Context, c *catalog, by time.Time)
 	return nil
 }
 
-func (h *History) newSummer(ctx context.Context, c *catalog, u unit, days span, versions []string) *summer {
+func (h *History) newSummer(ctx context.Context, c *catalog, u unit, days timeRange, versions []string) *summer {
 	w := sumWriter{store: h.Store, prefix: path.Join(h.Cluster, sumsFolder, nameOfDay(days.from)) + "/", most: sumFileBytes, open: sumFile{unit: u, digest: c.digest(days)}}
 	if c.network != 0 {
 		w.prefix, w.most = path.Join(h.Cluster, segmentSumsFolder, nameOfDay(days.from), segmentSumPrefix(c.network, versions)), segmentSumFileBytes
@@ -135,7 +135,7 @@ func (h *History) sumRows(ctx context.Context, c *catalog, midnight reading.Seco
 }
 
 // sumMonth does nothing until each of the month's days has its sums. It takes a few queries at a time, to bound memory.
-func (h *History) sumMonth(ctx context.Context, c *catalog, month span) error {
+func (h *History) sumMonth(ctx context.Context, c *catalog, month timeRange) error {
 	var days [][]sumFile
 	var versions []string
 	bytesUpTo := map[uint64]uint64{math.MaxUint64: sumReadBytes} // of the blocks that end with a generation

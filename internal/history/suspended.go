@@ -46,7 +46,7 @@ func (h *History) suspendedSteps(ctx context.Context, queries []*view.Query, p *
 	}
 	for midnight, notes := range days {
 		for _, e := range notes {
-			var noted span
+			var noted timeRange
 			var generations []uint64
 			if _, malformed := fmt.Sscanf(e.Name, suspendedName, &noted.from, &noted.to, new(string)); malformed != nil || noted.to <= p.from || noted.from >= p.to {
 				continue

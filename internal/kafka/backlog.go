@@ -21,35 +21,35 @@ const (
 	replayPoll = 250 * time.Millisecond
 )
 
-// A span is a partition's messages from a hold to before an offset.
-type span struct {
+// An offsetRange is a partition's messages from a held offset up to, but not including, until.
+type offsetRange struct {
 	from  *hold
 	until int64
 }
 
-// A backlog is the spans that have to be read again, or for the first time. They stay at the broker meanwhile. It is safe for concurrent use.
+// A backlog is the ranges that have to be read again, or for the first time. They stay at the broker meanwhile. It is safe for concurrent use.
 type backlog struct {
-	mu    sync.Mutex
-	spans map[*ledger][]span // in order, and apart
+	mu     sync.Mutex
+	ranges map[*ledger][]offsetRange // in order, and apart
 }
 
-// add takes over the holds of some spans.
-func (b *backlog) add(spans ...span) {
+// add takes over the holds of some ranges.
+func (b *backlog) add(ranges ...offsetRange) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.spans == nil {
-		b.spans = map[*ledger][]span{}
+	if b.ranges == nil {
+		b.ranges = map[*ledger][]offsetRange{}
 	}
-	for _, s := range spans {
-		b.spans[s.from.ledger] = joined(append(b.spans[s.from.ledger], s))
+	for _, s := range ranges {
+		b.ranges[s.from.ledger] = joined(append(b.ranges[s.from.ledger], s))
 	}
 }
 
-// joined sorts spans, and joins those that touch.
-func joined(spans []span) []span {
-	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from.Offset, b.from.Offset) })
-	out := spans[:1]
-	for _, s := range spans[1:] {
+// joined sorts ranges, and joins those that touch.
+func joined(ranges []offsetRange) []offsetRange {
+	slices.SortFunc(ranges, func(a, b offsetRange) int { return cmp.Compare(a.from.Offset, b.from.Offset) })
+	out := ranges[:1]
+	for _, s := range ranges[1:] {
 		if last := &out[len(out)-1]; s.from.Offset <= last.until {
 			last.until = max(last.until, s.until)
 			s.from.release()
@@ -60,56 +60,56 @@ func joined(spans []span) []span {
 	return out
 }
 
-// take removes and returns all the spans.
-func (b *backlog) take() (byPartition [][]span) {
+// take removes and returns all the ranges.
+func (b *backlog) take() (byPartition [][]offsetRange) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	defer clear(b.spans)
-	return slices.Collect(maps.Values(b.spans))
+	defer clear(b.ranges)
+	return slices.Collect(maps.Values(b.ranges))
 }
 
-// A pass reads through some spans of one partition, and then on until the transactions that began in them have ended.
+// A pass reads through some ranges of one partition, and then on until the transactions that began in them have ended.
 type pass struct {
 	cursor
-	spans []span // their holds are released, since the cursor's own does not pass them until they are read
+	ranges []offsetRange // their holds are released, since the cursor's own does not pass them until they are read
 }
 
-func newPass(spans []span) *pass {
-	first := spans[0].from
+func newPass(ranges []offsetRange) *pass {
+	first := ranges[0].from
 	p := &pass{cursor: cursor{ledger: first.ledger, next: first.Offset, at: first.ledger.hold(first.EpochOffset)}}
-	p.extend(spans)
+	p.extend(ranges)
 	return p
 }
 
-// extend adds spans to those that are still to be read, and reports whether the pass has to go back for them.
+// extend adds ranges to those that are still to be read, and reports whether the pass has to go back for them.
 // It never skips forward, so it misses no marker of an open transaction.
-func (p *pass) extend(spans []span) (back bool) {
-	first := spans[0].from
-	for _, s := range p.spans {
+func (p *pass) extend(ranges []offsetRange) (back bool) {
+	first := ranges[0].from
+	for _, s := range p.ranges {
 		if s.until > p.next {
-			spans = append(spans, span{p.ledger.hold(kgo.EpochOffset{Epoch: -1, Offset: max(s.from.Offset, p.next)}), s.until})
+			ranges = append(ranges, offsetRange{p.ledger.hold(kgo.EpochOffset{Epoch: -1, Offset: max(s.from.Offset, p.next)}), s.until})
 		}
 	}
 	back = first.Offset < p.next
 	if back {
 		p.next, p.at, p.caughtUp = first.Offset, lower(p.at, p.ledger.hold(first.EpochOffset)), false
 	}
-	p.spans = joined(spans)
-	for _, s := range p.spans {
+	p.ranges = joined(ranges)
+	for _, s := range p.ranges {
 		s.from.release()
 	}
 	return back
 }
 
-// wants reports whether a message is in one of the spans. Offsets must come in order.
+// wants reports whether a message is in one of the ranges. Offsets must come in order.
 func (p *pass) wants(offset int64) bool {
-	for len(p.spans) > 1 && offset >= p.spans[0].until {
-		p.spans = p.spans[1:]
+	for len(p.ranges) > 1 && offset >= p.ranges[0].until {
+		p.ranges = p.ranges[1:]
 	}
-	return p.spans[0].from.Offset <= offset && offset < p.spans[0].until
+	return p.ranges[0].from.Offset <= offset && offset < p.ranges[0].until
 }
 
-func (p *pass) hasReadAll() bool { return p.next >= p.spans[len(p.spans)-1].until }
+func (p *pass) hasReadAll() bool { return p.next >= p.ranges[len(p.ranges)-1].until }
 
 func (p *pass) isDone() bool { return p.hasReadAll() && len(p.open) == 0 || p.ledger.isRevoked() }
 
@@ -180,7 +180,7 @@ func (s *Source) readPasses(ctx context.Context, r *reader, passes map[topicPart
 	})
 }
 
-// assign ends the passes that are done, and gives the new spans to passes.
+// assign ends the passes that are done, and gives the new ranges to passes.
 func (r *replayer) assign() {
 	ended, begun := map[string][]int32{}, map[string]map[int32]kgo.Offset{}
 	for of, p := range r.passes {
@@ -196,15 +196,15 @@ func (r *replayer) assign() {
 	if r.task == readsSkipped {
 		r.takeSkipped(time.Now())
 	}
-	for _, spans := range r.backlog.take() {
-		l := spans[0].from.ledger
+	for _, ranges := range r.backlog.take() {
+		l := ranges[0].from.ledger
 		of := l.topicPartition
 		p := r.passes[of]
 		if l.isRevoked() {
 			continue
 		} else if p == nil || p.ledger != l {
-			r.passes[of] = newPass(spans)
-		} else if !p.extend(spans) {
+			r.passes[of] = newPass(ranges)
+		} else if !p.extend(ranges) {
 			continue
 		}
 		if p != nil {
@@ -237,7 +237,7 @@ func seek(in map[string]map[int32]kgo.Offset, of topicPartition, offset int64) {
 func (r *replayer) restart(topic string) {
 	for of, p := range r.passes {
 		if of.topic == topic {
-			r.backlog.add(p.jumpTo(max(p.next, p.spans[len(p.spans)-1].until)))
+			r.backlog.add(p.jumpTo(max(p.next, p.ranges[len(p.ranges)-1].until)))
 			p.at.release()
 			delete(r.passes, of)
 		}

@@ -28,7 +28,7 @@ type cursor struct {
 	caughtUp bool  // the last fetch reached the end
 
 	open   []*transaction
-	reread []span // committed transactions that were too large to keep, for the backlog
+	reread []offsetRange // committed transactions that were too large to keep, for the backlog
 }
 
 // A transaction is the readings that a producer has neither committed nor aborted yet.
@@ -51,14 +51,14 @@ func (p *cursor) passCompacted(fetch kgo.FetchPartition) {
 	}
 }
 
-// take decodes the wanted messages of a fetch. The caller gets their readings, and the span from which they could be read again.
-func (p *cursor) take(records []*kgo.Record, wanted func(offset int64) bool, decode Decoder, tally *Tally) ([]reading.Reading, span) {
+// take decodes the wanted messages of a fetch. The caller gets their readings, and the range from which they could be read again.
+func (p *cursor) take(records []*kgo.Record, wanted func(offset int64) bool, decode Decoder, tally *Tally) ([]reading.Reading, offsetRange) {
 	first, last := records[0], records[len(records)-1]
 	if p.at == nil || first.Offset != p.next {
 		// The ends of open transactions may be among the messages that the broker no longer has.
 		p.moveTo(kgo.EpochOffset{Epoch: first.LeaderEpoch, Offset: first.Offset}).from.release()
 	}
-	read := span{p.at, last.Offset + 1}
+	read := offsetRange{p.at, last.Offset + 1}
 	readings := make([]reading.Reading, 0, len(records))
 	for _, record := range records {
 		if record.Attrs.IsControl() {
@@ -93,8 +93,8 @@ func (p *cursor) holdBack(record *kgo.Record, readings []reading.Reading) {
 	}
 }
 
-// end takes a transaction's marker. It returns the readings that are committed by it, and makes the span begin no later than they do.
-func (p *cursor) end(marker *kgo.Record, read *span) (committed []reading.Reading) {
+// end takes a transaction's marker. It returns the readings that are committed by it, and makes the range begin no later than they do.
+func (p *cursor) end(marker *kgo.Record, read *offsetRange) (committed []reading.Reading) {
 	var key kmsg.ControlRecordKey
 	commits := key.ReadFrom(marker.Key) == nil && key.Type == kmsg.ControlRecordKeyTypeCommit
 	p.open = slices.DeleteFunc(p.open, func(t *transaction) bool {
@@ -105,7 +105,7 @@ func (p *cursor) end(marker *kgo.Record, read *span) (committed []reading.Readin
 			t.first.release()
 		case t.tooLarge:
 			p.ledger.noteCommitted(commit{t.producer, t.first.Offset, marker.Offset})
-			p.reread = append(p.reread, span{t.first, marker.Offset})
+			p.reread = append(p.reread, offsetRange{t.first, marker.Offset})
 		default:
 			committed, read.from = append(committed, t.readings...), lower(read.from, t.first)
 		}
@@ -114,19 +114,19 @@ func (p *cursor) end(marker *kgo.Record, read *span) (committed []reading.Readin
 	return committed
 }
 
-// takeReread returns the spans that have to be read again, with their holds.
-func (p *cursor) takeReread() (spans []span) {
-	spans, p.reread = p.reread, nil
-	return spans
+// takeReread returns the ranges that have to be read again, with their holds.
+func (p *cursor) takeReread() (ranges []offsetRange) {
+	ranges, p.reread = p.reread, nil
+	return ranges
 }
 
-// jumpTo moves on to an offset, and returns the span that is left unread. It includes the transactions that were open.
-func (p *cursor) jumpTo(offset int64) span {
+// jumpTo moves on to an offset, and returns the range that is left unread. It includes the transactions that were open.
+func (p *cursor) jumpTo(offset int64) offsetRange {
 	return p.moveTo(kgo.EpochOffset{Epoch: -1, Offset: offset})
 }
 
-func (p *cursor) moveTo(to kgo.EpochOffset) span {
-	left := span{p.at, to.Offset}
+func (p *cursor) moveTo(to kgo.EpochOffset) offsetRange {
+	left := offsetRange{p.at, to.Offset}
 	for _, t := range p.open {
 		left.from = lower(left.from, t.first)
 	}

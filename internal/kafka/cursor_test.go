@@ -49,7 +49,7 @@ func TestAnOpenTransactionHoldsBackNoOtherPartOfTheBacklog(t *testing.T) {
 	s, records := newSource(), partitionOf("taptppptc")
 	r, l := idleReplayer(t, s), s.ledgers.of(topicPartition{"readings", 0})
 	for _, step := range []struct {
-		from, until, end int64 // a new span, and how far the partition has grown
+		from, until, end int64 // a new range, and how far the partition has grown
 		want             []uint64
 		settled          int64
 	}{
@@ -58,7 +58,7 @@ func TestAnOpenTransactionHoldsBackNoOtherPartOfTheBacklog(t *testing.T) {
 		{0, 3, 7, []uint64{2}, 3}, // It goes back past the end of the producer's last transaction.
 		{7, 8, 9, []uint64{3, 7}, 9},
 	} {
-		s.backlog.add(span{l.hold(kgo.EpochOffset{Offset: step.from}), step.until})
+		s.backlog.add(offsetRange{l.hold(kgo.EpochOffset{Offset: step.from}), step.until})
 		r.assign()
 		p := r.passes[l.topicPartition]
 		readings, read := p.take(records[p.next:step.end], p.wants, decodeAs(1), s.Tally)
@@ -77,11 +77,11 @@ func TestATransactionThatIsTooLargeToKeepIsReadAgainIfItIsCommitted(t *testing.T
 		live := cursor{ledger: newLedger(topicPartition{})}
 		readings, read := live.take(records, func(int64) bool { return true }, decodeAs(each), tally)
 		read.from.release()
-		if spans := live.takeReread(); spans != nil {
+		if ranges := live.takeReread(); ranges != nil {
 			if settled, _ := live.ledger.settledUpTo(); settled.Offset != 0 {
 				t.Errorf("offset %d would be committed first", settled.Offset)
 			}
-			p := newPass(spans)
+			p := newPass(ranges)
 			readings, _ = p.take(records, p.wants, decodeAs(each), tally)
 		}
 		if unsent := tally.Take().Outcomes; len(readings) != want || len(unsent) > 0 {

@@ -24,7 +24,7 @@ const (
 func (s *Source) fillHeadings(r *reader, b batch) {
 	now := time.Now().UnixMilli()
 	for _, readings := range [][]reading.Reading{b.unsent, b.readings} {
-		if len(b.spans) > 1 && mayBeOutOfOrder(readings) {
+		if len(b.ranges) > 1 && mayBeOutOfOrder(readings) {
 			slices.SortStableFunc(readings, byTime)
 		}
 		r.headings.Fill(readings, now)
@@ -59,7 +59,7 @@ func (s *Source) lookBack(ctx context.Context, begins map[string]map[int32]kgo.O
 			for number, begin := range partitions {
 				if of, until := (topicPartition{topic, number}), begin.EpochOffset().Offset; until > 0 && (n == firstLookBack || until > n/lookBackFactor) {
 					// Its ledger is never committed.
-					passes[of] = newPass([]span{{newLedger(of).hold(kgo.EpochOffset{Offset: max(0, until-n)}), until}})
+					passes[of] = newPass([]offsetRange{{newLedger(of).hold(kgo.EpochOffset{Offset: max(0, until-n)}), until}})
 					seek(from, of, passes[of].next)
 				}
 			}

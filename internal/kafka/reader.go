@@ -30,13 +30,13 @@ type reader struct {
 type batch struct {
 	readings []reading.Reading
 	unsent   []reading.Reading // They only tell of headings.
-	spans    []span
+	ranges   []offsetRange
 }
 
 // A part is what one poll returned of one partition.
 type part struct {
 	readings, unsent []reading.Reading
-	read             span
+	read             offsetRange
 }
 
 // setAside leaves the readings before a time unsent.
@@ -76,7 +76,7 @@ func (r *reader) decode(fetches kgo.Fetches, prepare func(kgo.FetchTopicPartitio
 				p := decode()
 				mu.Lock()
 				defer mu.Unlock()
-				b.readings, b.unsent, b.spans = append(b.readings, p.readings...), append(b.unsent, p.unsent...), append(b.spans, p.read)
+				b.readings, b.unsent, b.ranges = append(b.readings, p.readings...), append(b.unsent, p.unsent...), append(b.ranges, p.read)
 			})
 		}
 	})
@@ -86,7 +86,7 @@ func (r *reader) decode(fetches kgo.Fetches, prepare func(kgo.FetchTopicPartitio
 
 // settle sends a batch in the background, for a grace and settleWithin more. If some of it could then still be saved, it joins the backlog.
 func (s *Source) settle(ctx context.Context, r *reader, b batch, grace time.Duration, fail func(error)) {
-	if len(b.spans) == 0 {
+	if len(b.ranges) == 0 {
 		return
 	}
 	b.readings = s.Stations.withoutOutside(b.readings, s.Tally)
@@ -114,23 +114,23 @@ func (s *Source) settle(ctx context.Context, r *reader, b batch, grace time.Dura
 		case err != nil:
 			fail(err)
 		case !settled:
-			s.backlog.add(b.spans...)
+			s.backlog.add(b.ranges...)
 		default:
-			release(b.spans)
+			release(b.ranges)
 		}
 	})
 }
 
-// heldAgain returns the same spans with holds of their own.
-func heldAgain(spans []span) (again []span) {
-	for _, s := range spans {
-		again = append(again, span{s.from.ledger.hold(s.from.EpochOffset), s.until})
+// heldAgain returns the same ranges with holds of their own.
+func heldAgain(ranges []offsetRange) (again []offsetRange) {
+	for _, s := range ranges {
+		again = append(again, offsetRange{s.from.ledger.hold(s.from.EpochOffset), s.until})
 	}
 	return again
 }
 
-func release(spans []span) {
-	for _, s := range spans {
+func release(ranges []offsetRange) {
+	for _, s := range ranges {
 		s.from.release()
 	}
 }

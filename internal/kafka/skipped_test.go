@@ -10,7 +10,7 @@ import (
 func TestASkippedSpanIsReadFromItsEndAndIsNotCommittedMeanwhile(t *testing.T) {
 	var s skipped
 	l, until := newLedger(topicPartition{}), int64(5_000_000)
-	s.add(span{l.hold(kgo.EpochOffset{Offset: 7}), until}, time.Now())
+	s.add(offsetRange{l.hold(kgo.EpochOffset{Offset: 7}), until}, time.Now())
 	if pieces := s.takePieces(func(topicPartition) bool { return false }); len(pieces) > 0 {
 		t.Errorf("a busy partition gets %v", pieces)
 	}
@@ -22,7 +22,7 @@ func TestASkippedSpanIsReadFromItsEndAndIsNotCommittedMeanwhile(t *testing.T) {
 		until = pieces[0].from.Offset
 		pieces[0].from.release()
 	}
-	if _, held := l.settledUpTo(); held || len(s.spans) > 0 {
+	if _, held := l.settledUpTo(); held || len(s.ranges) > 0 {
 		t.Error("something is left")
 	}
 }
@@ -30,7 +30,7 @@ func TestASkippedSpanIsReadFromItsEndAndIsNotCommittedMeanwhile(t *testing.T) {
 func TestASkippedSpanIsGivenUpOnceNothingInItCanBeSaved(t *testing.T) {
 	var s skipped
 	l, now := newLedger(topicPartition{}), time.Now()
-	s.add(span{l.hold(kgo.EpochOffset{Offset: 10}), 100}, now)
+	s.add(offsetRange{l.hold(kgo.EpochOffset{Offset: 10}), 100}, now)
 	if early, due := s.giveUp(now), s.giveUp(now.Add(time.Second)); early != 0 || due != 90 {
 		t.Errorf("%d messages are given up early, and %d in time", early, due)
 	}

@@ -6,7 +6,7 @@
 // late when they reach a source which has caught up are sent, or the stations would take a late feed for empty roads.
 //
 // In a partition the backlog lies in front of the live messages. So in a city with a late_s a source has two readers. The live one
-// stays at each partition's end. What it jumps over, has no room for, or cannot settle soon, it leaves to the backlog's reader as a span
+// stays at each partition's end. What it jumps over, has no room for, or cannot settle soon, it leaves to the backlog's reader as a range
 // of offsets. An outage of any length therefore takes no more memory than a short one.
 //
 // The messages' timestamps say only which part of a backlog to read first. No message is given up unread while a reading in it could be saved.
@@ -263,14 +263,14 @@ func (s *Source) readPartition(ctx context.Context, c *cursor, fetch kgo.FetchPa
 	if all := len(p.readings); s.live.unsettled.Load() >= maxUnsettled {
 		p.setAside(liveFrom)
 		if len(p.readings) < all {
-			s.backlog.add(heldAgain([]span{read})...)
+			s.backlog.add(heldAgain([]offsetRange{read})...)
 		}
 	}
 	return p
 }
 
 // takeLive decodes all the messages of a fetch, and tells the leases whether they could be read.
-func (s *Source) takeLive(c *cursor, records []*kgo.Record) ([]reading.Reading, span) {
+func (s *Source) takeLive(c *cursor, records []*kgo.Record) ([]reading.Reading, offsetRange) {
 	var good, bad int
 	defer func() { s.assigned.noteReadings(c.ledger.topic, good, bad, time.Now()) }()
 	decode := func(message []byte) ([]reading.Reading, []error) {

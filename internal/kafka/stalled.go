@@ -16,7 +16,7 @@ const maxStalled = 4 * maxReplaying
 // readings, so that a group which stays down does not make everybody else's too late.
 type stalledBacklog struct {
 	backlog
-	until sync.Map // by homeIn, the end of the last span that was passed over
+	until sync.Map // by homeIn, the end of the last range that was passed over
 }
 
 type homeIn struct {
@@ -38,10 +38,10 @@ func (r *replayer) hasRoom(now time.Time) bool {
 func (r *replayer) ownShare(b batch, now time.Time) []reading.Reading {
 	var others map[city.StationID]bool
 	if r.task == readsStalled {
-		others = r.stalled.homesDoneWith(b.spans, r.Stations.city)
+		others = r.stalled.homesDoneWith(b.ranges, r.Stations.city)
 	} else if r.unsettled.Load() >= maxReplaying {
 		others, _ = r.waiting.stalled(now)
-		r.stalled.leave(b.spans, others)
+		r.stalled.leave(b.ranges, others)
 	}
 	if len(others) == 0 {
 		return b.readings
@@ -52,29 +52,29 @@ func (r *replayer) ownShare(b batch, now time.Time) []reading.Reading {
 	})
 }
 
-func (s *stalledBacklog) leave(spans []span, homes map[city.StationID]bool) {
+func (s *stalledBacklog) leave(ranges []offsetRange, homes map[city.StationID]bool) {
 	if len(homes) == 0 {
 		return
 	}
 	for home := range homes {
-		for _, left := range spans {
+		for _, left := range ranges {
 			s.until.Store(homeIn{home, left.from.ledger}, max(left.until, s.end(home, left)))
 		}
 	}
-	s.add(heldAgain(spans)...)
+	s.add(heldAgain(ranges)...)
 }
 
-// end returns the offset, in a span's partition, from which nothing of a home has been passed over.
-func (s *stalledBacklog) end(home city.StationID, in span) int64 {
+// end returns the offset, in a range's partition, from which nothing of a home has been passed over.
+func (s *stalledBacklog) end(home city.StationID, in offsetRange) int64 {
 	stored, _ := s.until.Load(homeIn{home, in.from.ledger})
 	until, _ := stored.(int64)
 	return until
 }
 
-func (s *stalledBacklog) homesDoneWith(spans []span, c *city.City) map[city.StationID]bool {
+func (s *stalledBacklog) homesDoneWith(ranges []offsetRange, c *city.City) map[city.StationID]bool {
 	done := map[city.StationID]bool{}
 	for _, station := range c.Stations {
-		done[station.ID] = !slices.ContainsFunc(spans, func(in span) bool { return in.from.Offset < s.end(station.ID, in) })
+		done[station.ID] = !slices.ContainsFunc(ranges, func(in offsetRange) bool { return in.from.Offset < s.end(station.ID, in) })
 	}
 	return done
 }

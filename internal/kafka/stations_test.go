@@ -86,7 +86,7 @@ func TestOnlyTheReadingsOfAGroupThatIsDownCountAsUnsettled(t *testing.T) {
 	t.Cleanup(s.settling.Wait)
 	readings := slices.Repeat([]reading.Reading{{Time: time.Now().UnixMilli()}}, 100)
 	readings[0].Position.X = s.Stations.city.Grid.Box.Max.X
-	s.settle(t.Context(), &s.live, batch{readings: readings, spans: []span{{s.ledgers.of(topicPartition{}).hold(kgo.EpochOffset{}), 1}}}, time.Hour, nil)
+	s.settle(t.Context(), &s.live, batch{readings: readings, ranges: []offsetRange{{s.ledgers.of(topicPartition{}).hold(kgo.EpochOffset{}), 1}}}, time.Hour, nil)
 	for began := time.Now(); s.live.unsettled.Load() != 1; time.Sleep(10 * time.Millisecond) {
 		if time.Since(began) > 20*time.Second {
 			t.Fatalf("%d readings are unsettled", s.live.unsettled.Load())
@@ -102,7 +102,7 @@ func TestASourceSaysThatItsIntervalsAreUnequalUnlessItThinsThem(t *testing.T) {
 			at := time.Now().UnixMilli() - 1000*(300-second)
 			readings = append(readings, reading.Reading{Vehicle: 99, Time: at}, reading.Reading{Vehicle: uint64(second % 30), Time: at})
 		}
-		s.settle(t.Context(), &s.live, batch{readings: readings, spans: []span{{s.ledgers.of(topicPartition{}).hold(kgo.EpochOffset{}), 1}}}, 0, nil)
+		s.settle(t.Context(), &s.live, batch{readings: readings, ranges: []offsetRange{{s.ledgers.of(topicPartition{}).hold(kgo.EpochOffset{}), 1}}}, 0, nil)
 		t.Cleanup(s.settling.Wait)
 		r := s.Tally.Take()
 		if thinned := r.Outcomes[Thinned]; every == 0 && (thinned > 0 || r.Unequal == nil) || every > 0 && (thinned < 289 || thinned > 290 || r.Unequal != nil) {
@@ -148,7 +148,7 @@ func TestAGroupThatStaysDownHoldsUpOnlyItsOwnBacklog(t *testing.T) {
 	fetch := func() batch {
 		readings := []reading.Reading{{Vehicle: 0}, {Vehicle: 1}}
 		readings[1].Position.X = s.Stations.city.Grid.Box.Max.X
-		return batch{readings: readings, spans: []span{{&hold{kgo.EpochOffset{Offset: 5}, l}, 7}}}
+		return batch{readings: readings, ranges: []offsetRange{{&hold{kgo.EpochOffset{Offset: 5}, l}, 7}}}
 	}
 	first, second := r.ownShare(fetch(), later), (&replayer{Source: s, task: readsStalled}).ownShare(fetch(), later)
 	if len(first) != 1 || first[0].Vehicle != 0 || len(second) != 1 || second[0].Vehicle != 1 {

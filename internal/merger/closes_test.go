@@ -125,7 +125,7 @@ func TestAMaskMakesWindowsIncompleteUntilItIsUndone(t *testing.T) {
 	t.Parallel()
 	w := threeTerritories(t, options{history: 100_000_000})
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 30, Patience: 2000}})
-	seconds := view.Span{From: origin + 10, Through: origin + 12}
+	seconds := view.SecondRange{From: origin + 10, Through: origin + 12}
 	w.run(20)
 	w.changeGroup(3, func(g *view.Group) { g.Masks = g.Masks.With(seconds, true) })
 	w.run(10)

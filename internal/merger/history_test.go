@@ -241,7 +241,7 @@ func TestBinsThatWaitForTheStoreOutlastAMask(t *testing.T) {
 	w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 	w.files.Before = func(string, string) error { return errors.New("the store fails") }
 	w.run(60)
-	w.changeGroup(0, func(g *view.Group) { g.Masks = g.Masks.With(view.Span{From: origin, Through: origin}, true) })
+	w.changeGroup(0, func(g *view.Group) { g.Masks = g.Masks.With(view.SecondRange{From: origin, Through: origin}, true) })
 	w.run(3)
 	w.files.Before = nil
 	w.run(20)
@@ -314,10 +314,10 @@ func TestAQueryThatTakesOverAnothersHistoryGetsTheRestOfItsOpenBins(t *testing.T
 		w := newHistoryHarness(t, options{bin: 5, late: late})
 		old := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}})
 		w.run(52)
-		heir := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}, Continues: view.Continuation{Key: old.Key, Since: old.Created}})
+		successor := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}, Continues: view.Continuation{Key: old.Key, Since: old.Created}})
 		w.drop(old.ID)
 		w.run(90)
-		w.wantFinal(heir, 5, 70)
+		w.wantFinal(successor, 5, 70)
 	}
 }
 

@@ -13,7 +13,7 @@ func TestAStandingQueryForgetsTheSecondsThatAreMasked(t *testing.T) {
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 30, Patience: 2000}})
 	w.run(20)
 	g := w.view.Groups[0]
-	g.Masks = g.Masks.With(view.Span{From: origin + 10, Through: origin + 12}, true)
+	g.Masks = g.Masks.With(view.SecondRange{From: origin + 10, Through: origin + 12}, true)
 	w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{0: g}}})
 	w.run(35)
 	for end := origin + 21; end <= origin+42; end++ {
@@ -32,7 +32,7 @@ func TestAnOwnerTakesNoMaskedSecondFromATerritoryThatHasNotHeardOfTheMask(t *tes
 	behind := w.hosts["b"]
 	delete(w.hosts, "b")
 	g := w.view.Groups[3]
-	g.Masks = g.Masks.With(view.Span{From: origin + 10, Through: origin + 12}, true)
+	g.Masks = g.Masks.With(view.SecondRange{From: origin + 10, Through: origin + 12}, true)
 	w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{3: g}}})
 	w.hosts["b"] = behind
 	w.run(35)
@@ -67,7 +67,7 @@ func TestNoWindowIsCompleteWhileTheStoreMayHaveOtherMasksNorOneFromBeforeAMove(t
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 3, Patience: 2000}})
 	unsure, moved := w.view.Cluster, w.view.Cluster
 	unsure.MasksUnsure = origin
-	moved.Succession = view.Succession{Earlier: []view.EarlierFolder{{Cluster: "old"}}, Move: view.Span{Through: origin + 16}}
+	moved.Succession = view.Succession{Earlier: []view.EarlierFolder{{Cluster: "old"}}, Move: view.SecondRange{Through: origin + 16}}
 	w.change(&view.Update{Cluster: &unsure})
 	w.run(12)
 	w.change(&view.Update{Cluster: &moved})

@@ -191,7 +191,7 @@ func TestAMaskMakesItsSegmentsIncompleteUntilItIsLiftedAndCostsNoBin(t *testing.
 	r := a.addQuery(view.Spec{Window: 20, Refresh: 5, Patience: 1000})
 	mask := func(masked bool) {
 		w.changeGroup(4, func(g *view.Group) {
-			g.Masks = g.Masks.With(view.Span{From: origin + 21, Through: origin + 22}, masked)
+			g.Masks = g.Masks.With(view.SecondRange{From: origin + 21, Through: origin + 22}, masked)
 		})
 	}
 	w.run(26)

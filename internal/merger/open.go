@@ -48,7 +48,7 @@ type opening struct {
 func (m *Merger) newOpening(e *engine, builders build.Config) *opening {
 	store := arrivals.New(arrivals.Config{
 		Territory: e.territory, Tiling: builders.Tiling, Workers: e.workers, Env: m.env, Newest: e.pending.Newest,
-		Open: func(now node.Now, s reading.Second) arrivals.Span { return e.pending.OpenDelayed(now, s) },
+		Open: func(now node.Now, s reading.Second) arrivals.Collector { return e.pending.OpenDelayed(now, s) },
 	})
 	rate := cmp.Or(m.config.OpenRate, openRate)
 	return &opening{

@@ -125,7 +125,7 @@ func TestSecondsThatAreMaskedAreNoLongerCounted(t *testing.T) {
 	standing := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 20, Patience: 1000}})
 	w.run(20)
 	g := w.view.Groups[0]
-	g.Masks = g.Masks.With(view.Span{From: origin + 12, Through: origin + 15}, true)
+	g.Masks = g.Masks.With(view.SecondRange{From: origin + 12, Through: origin + 15}, true)
 	w.change(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{0: g}}})
 	question := w.addQuery(view.Query{FirstEnd: origin + 16, Spec: view.Spec{Area: everywhere, Once: true, Patience: 1000}})
 	w.run(25)

@@ -360,7 +360,7 @@ func packReply(t testing.TB, c *city.City, m *wire.FetchRequest, reply *wire.Fet
 	}
 }
 
-func filter(encoded []byte, cells []grid.Span) []byte {
+func filter(encoded []byte, cells []grid.CellRange) []byte {
 	if len(cells) == 0 {
 		return encoded
 	}

@@ -109,7 +109,7 @@ func (g *group) fetchChains(now node.Now) {
 			continue
 		}
 		links := s.wanted(e)
-		for _, c := range s.wantedHearsay(e) {
+		for _, c := range s.wantedUnverified(e) {
 			links = append(links, c.link)
 		}
 		for _, link := range links {
@@ -129,11 +129,11 @@ func (s *Station) sendChain(to string, m *wire.ChainRequest) {
 	if s.findGroup(m.Epoch.Group) == nil || s.epoch(m.Epoch) == nil {
 		return
 	}
-	span := s.chains.Of(m.Epoch).Before(m.To, chainReplyDigests)
-	for seat := 0; seat < city.GroupSize && len(span.Digests) == 0; seat++ {
-		span = s.chains.Hearsay(m.Epoch, seat).Before(m.To, chainReplyDigests)
+	section := s.chains.Of(m.Epoch).Before(m.To, chainReplyDigests)
+	for seat := 0; seat < city.GroupSize && len(section.Digests) == 0; seat++ {
+		section = s.chains.Unverified(m.Epoch, seat).Before(m.To, chainReplyDigests)
 	}
-	s.Env.Send(to, &wire.ChainReply{Epoch: m.Epoch, Base: span.Base, Digests: span.Digests})
+	s.Env.Send(to, &wire.ChainReply{Epoch: m.Epoch, Base: section.Base, Digests: section.Digests})
 }
 
 func (s *Station) receiveChain(now node.Now, from string, m *wire.ChainReply) {
@@ -145,19 +145,19 @@ func (s *Station) receiveChain(now node.Now, from string, m *wire.ChainReply) {
 		if link == m.Base && len(m.Digests) == 0 && !slices.Contains(g.lacking, from) {
 			g.lacking = append(g.lacking, from)
 		}
-		span := chain.Span{Base: m.Base, Digests: m.Digests}
+		section := chain.Section{Base: m.Base, Digests: m.Digests}
 		if link.Second != m.Base.Second+reading.Second(len(m.Digests)) {
 			continue
 		} else if link.Second > e.Record.Second { // One station's word must not replace recorded digests.
-			span = span.After(e.Record.Second)
+			section = section.After(e.Record.Second)
 		}
-		if s.chains.Of(e.ID).Fill(link, span) {
+		if s.chains.Of(e.ID).Fill(link, section) {
 			g.noteDigests(now, from)
 			return
 		}
 	}
-	for _, c := range s.wantedHearsay(e) {
-		if s.chains.Hearsay(e.ID, c.seat).Fill(c.link, chain.Span{Base: m.Base, Digests: m.Digests}) {
+	for _, c := range s.wantedUnverified(e) {
+		if s.chains.Unverified(e.ID, c.seat).Fill(c.link, chain.Section{Base: m.Base, Digests: m.Digests}) {
 			g.noteDigests(now, from)
 		}
 	}

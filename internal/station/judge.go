@@ -48,9 +48,9 @@ type ownSecond struct {
 	status   reading.Status // of them all, if judged is not set
 	judged   bool
 
-	covered reading.Second // the index has all that was saved of them up to this second of arrival; before at if it lacks the second itself
-	tried   reading.Second // likewise, or the station cannot read it
-	givenUp view.Span      // from the first such second that covered passes over through the last, or zero
+	covered reading.Second   // the index has all that was saved of them up to this second of arrival; before at if it lacks the second itself
+	tried   reading.Second   // likewise, or the station cannot read it
+	givenUp view.SecondRange // from the first such second that covered passes over through the last, or zero
 	spilled repeats.Version
 	lent    []frame.Transfer
 }
@@ -121,7 +121,7 @@ func (j *judge) passOverDoubt(own *ownSecond) {
 		if !ok || own.at >= doubt.Oldest && !doubt.GivenUp {
 			return
 		} else if own.at >= doubt.Oldest {
-			own.givenUp = view.Span{From: cmp.Or(own.givenUp.From, own.covered+1), Through: doubt.Through}
+			own.givenUp = view.SecondRange{From: cmp.Or(own.givenUp.From, own.covered+1), Through: doubt.Through}
 		}
 		own.covered, own.tried = j.past.delayed.has.Through(doubt.Through+1), j.past.delayed.tried.Through(doubt.Through+1)
 	}

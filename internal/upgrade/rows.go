@@ -23,7 +23,7 @@ type raftRow struct {
 	Bootstrapping                bool
 	Predecessors                 []raftRow // stopped logs whose last seconds were not yet settled
 
-	Void    []view.Span                                // seconds that were sealed again after a loss
+	Void    []view.SecondRange                         // seconds that were sealed again after a loss
 	Vouched []struct{ End, RanThrough reading.Second } // seconds in which two logs may have saved readings
 }
 
@@ -48,7 +48,7 @@ func Group(g *view.Group, stored []byte) error {
 		})
 	}
 	for _, v := range old.Vouched {
-		old.Void = append(old.Void, view.Span{From: v.End, Through: v.RanThrough})
+		old.Void = append(old.Void, view.SecondRange{From: v.End, Through: v.RanThrough})
 	}
 	for _, span := range old.Void {
 		if span.From <= span.Through {

@@ -55,10 +55,10 @@ func (f *fixture) decide() view.Group {
 
 func TestVoidAndDisputedSecondsBecomeMasks(t *testing.T) {
 	row := newFixture(t, raftRow{
-		Members: stations{0, 1, 2}, Formers: stations{9}, Void: []view.Span{{From: 10, Through: 12}},
+		Members: stations{0, 1, 2}, Formers: stations{9}, Void: []view.SecondRange{{From: 10, Through: 12}},
 		Vouched: []struct{ End, RanThrough reading.Second }{{End: 20}, {End: 30, RanThrough: 35}},
 	}).view.Groups[0]
-	if !slices.Equal(row.Masks.Spans, []view.Span{{From: 10, Through: 12}, {From: 30, Through: 35}}) || !slices.Contains(row.Stations(), 9) {
+	if !slices.Equal(row.Masks.Spans, []view.SecondRange{{From: 10, Through: 12}, {From: 30, Through: 35}}) || !slices.Contains(row.Stations(), 9) {
 		t.Errorf("got %+v", row)
 	}
 }
@@ -131,7 +131,7 @@ func TestTheStopOfAnUpgradeIsAGapBetweenEpochs(t *testing.T) {
 	f.report(stations{3, 4, 5}, view.OldCopy{Group: 1, Begun: 10, Used: 102})
 	row := f.decide()
 	row.Epochs[0].End = 7305
-	if gaps := slices.Collect(row.Frameless); !slices.Equal(gaps, []view.Span{{From: 103, Through: 7304}}) || !row.Inherits(102) || row.Inherits(103) {
+	if gaps := slices.Collect(row.Frameless); !slices.Equal(gaps, []view.SecondRange{{From: 103, Through: 7304}}) || !row.Inherits(102) || row.Inherits(103) {
 		t.Errorf("the gaps are %v, after %+v", gaps, row.Inherited)
 	}
 }

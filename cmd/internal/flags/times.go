@@ -9,11 +9,11 @@ import (
 	"github.com/gridline/gridline/internal/model/wallclock"
 )
 
-// A Span is a whole number of seconds, typed as 90, 90s, 1m30s or 7d.
-type Span int
+// A Duration is a whole number of seconds, typed as 90, 90s, 1m30s or 7d.
+type Duration int
 
-// UnmarshalText parses a Span from the command line.
-func (s *Span) UnmarshalText(text []byte) error {
+// UnmarshalText parses a Duration from the command line.
+func (s *Duration) UnmarshalText(text []byte) error {
 	d, err := time.ParseDuration(string(text))
 	if days, ok := strings.CutSuffix(string(text), "d"); ok {
 		var n uint64
@@ -25,7 +25,7 @@ func (s *Span) UnmarshalText(text []byte) error {
 	if err != nil || d < 0 || d%time.Second != 0 {
 		return fmt.Errorf("%q is not a whole number of seconds, such as 90s, 15m or 1d", text)
 	}
-	*s = Span(d / time.Second)
+	*s = Duration(d / time.Second)
 	return nil
 }
 

@@ -45,7 +45,7 @@ func (g *group) maskIfDisproved(e *epoch.Epoch, durable epoch.Position) {
 			from = g.lastBefore(e) + 1
 		}
 		from -= e.Late() // The lost entries may have been delayed readings.
-		span := view.Span{From: min(from, through), Through: through}
+		span := view.SecondRange{From: min(from, through), Through: through}
 		g.Log.Error("masking seconds that were settled from old copies of disks", "group", g.id, "epoch", e.Number, "from", span.From, "through", span.Through)
 		g.row.Masks, g.changed = g.row.Masks.With(span, true), true
 		g.masks = append(g.masks, control.Mask{Group: g.id, Seconds: span})

@@ -502,7 +502,7 @@ func TestAStationCanStartAgainOnceItsBanIsLifted(t *testing.T) {
 
 func TestAMaskOutlastsEpochsAndLeadersUntilItIsUndone(t *testing.T) {
 	c := newCluster(t, 3)
-	mask := control.Mask{Group: 1, Seconds: view.Span{From: sim.StartTime + 2, Through: sim.StartTime + 4}}
+	mask := control.Mask{Group: 1, Seconds: view.SecondRange{From: sim.StartTime + 2, Through: sim.StartTime + 4}}
 	c.do(control.Request{Mask: &mask})
 	c.stations[1].start()
 	c.Run(10 * s)

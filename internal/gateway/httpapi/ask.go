@@ -110,7 +110,7 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 
 // allowForOverlap makes the mergers' answer incomplete if history has readings of its window that came from another cluster as bins alone.
 func (h *questionHandlers) allowForOverlap(e *gateway.Event, end reading.Second) {
-	spans, _ := inspect(h.backend, func(node.Now) []view.Span { return h.backend.View().Cluster.BinsAlone() })
+	spans, _ := inspect(h.backend, func(node.Now) []view.SecondRange { return h.backend.View().Cluster.BinsAlone() })
 	var lacking reading.Second
 	for _, span := range spans {
 		lacking += max(0, min(span.Through+1, end)-max(span.From, e.Start()))

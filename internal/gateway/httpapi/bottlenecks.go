@@ -53,7 +53,7 @@ type bottleneckRequest struct {
 	Limit    int       `query:"limit" minimum:"1" maximum:"1000" default:"20"`
 	FromMS   int64     `query:"from_ms" minimum:"0" maximum:"7258118400000"`
 	ToMS     int64     `query:"to_ms" minimum:"0" maximum:"7258118400000"`
-	Span
+	LocalHours
 }
 
 func (h *bottleneckHandlers) list(ctx context.Context, in *bottleneckRequest) (*reply[api.Bottlenecks], error) {
@@ -68,7 +68,7 @@ func (h *bottleneckHandlers) list(ctx context.Context, in *bottleneckRequest) (*
 	list := api.Bottlenecks{Bottlenecks: []api.Bottleneck{}}
 	switch ofHistory := in.FromMS != 0 || in.ToMS != 0; {
 	case err != nil:
-	case ofHistory && (in.FromMS == 0 || in.ToMS == 0), !ofHistory && in.Span != Span{}:
+	case ofHistory && (in.FromMS == 0 || in.ToMS == 0), !ofHistory && in.LocalHours != LocalHours{}:
 		err = invalid("query.from_ms", "history needs both from_ms and to_ms")
 	case ofHistory:
 		list, err = h.past(ctx, in, n, choice)
@@ -185,7 +185,7 @@ func (h *bottleneckHandlers) dateByHistory(ctx context.Context, n *gateway.Netwo
 		return
 	}
 	endMS, stepS := n.Newest.Answer.End.Millis(), bottleneckStepS(c)
-	r, err := Span{}.request(n.Query.ID, endMS-1000*min(furthestS, stepS*int64(answersAtOnce/len(places))), endMS, stepS)
+	r, err := LocalHours{}.request(n.Query.ID, endMS-1000*min(furthestS, stepS*int64(answersAtOnce/len(places))), endMS, stepS)
 	if err != nil {
 		return
 	}

@@ -51,7 +51,7 @@ func (h *distrustHandlers) mask(undo bool) func(context.Context, *maskRequest) (
 		if in.ToMS <= in.FromMS {
 			return nil, invalid("query.to_ms", "must be after from_ms")
 		}
-		seconds := view.Span{From: reading.SecondOf(in.FromMS), Through: reading.SecondOf(in.ToMS - 1)}
+		seconds := view.SecondRange{From: reading.SecondOf(in.FromMS), Through: reading.SecondOf(in.ToMS - 1)}
 		err := h.backend.control.Mask(ctx, control.Mask{Group: city.StationID(in.Group), Seconds: seconds, Undo: undo})
 		if err == nil {
 			// A mask must be possible without the store, so this waits only a little. The compactor does whatever is left.

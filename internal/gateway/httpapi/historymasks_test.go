@@ -161,7 +161,7 @@ func TestAWindowIsIncompleteWhereOnlyAdoptedBinsHaveItsReadings(t *testing.T) {
 	first, end := testStart-3*bin, testStart-bin
 	r.view.Cluster.First, r.view.Cluster.Archive = first, view.Archive{Days: 2, Before: testStart}
 	r.view.Cluster.City.RetentionS = 3600
-	r.view.Cluster.Adopted.Foreign = []view.Span{{From: end - bin, Through: end - 1}}
+	r.view.Cluster.Adopted.Foreign = []view.SecondRange{{From: end - bin, Through: end - 1}}
 	r.start()
 	own := archive.Archive{Store: &r.files, Cluster: "test", City: r.view.City}
 	for _, b := range past.Blocks(own.City, first, testStart, nil) {
@@ -182,7 +182,7 @@ func TestAMoveThatOnlyTheStoreKnowsOutlastsASnapshotOfTheWholeCluster(t *testing
 	r := newHarness(t, 0)
 	r.view.Cluster.MasksUnsure = testStart
 	later := r.view.Cluster
-	later.Succession = view.Succession{Earlier: []view.EarlierFolder{{Cluster: "old", Until: 5}}, Move: view.Span{From: 7, Through: 9}}
+	later.Succession = view.Succession{Earlier: []view.EarlierFolder{{Cluster: "old", Until: 5}}, Move: view.SecondRange{From: 7, Through: 9}}
 	r.must(succession.Describe(t.Context(), &r.files, &later))
 	r.start()
 	for deadline := time.Now().Add(20 * time.Second); r.masksUnsure(); time.Sleep(10 * time.Millisecond) {

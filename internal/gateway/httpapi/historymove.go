@@ -80,11 +80,11 @@ func (h *historyHandlers) takeOver(ctx context.Context, t *succession.Takeover, 
 		plan, err := t.Plan(ctx)
 		if err == nil && plan.OfFormat8 {
 			last := plan.Earlier[len(plan.Earlier)-1].Cluster
-			var more []view.Span
+			var more []view.SecondRange
 			more, err = format8.BinsAlone(ctx, &archive.Archive{Store: t.Store, Cluster: last, City: t.City, Log: t.Log})
 			plan.BinsAlone = append(plan.BinsAlone, more...)
 		}
-		var shared []view.Span
+		var shared []view.SecondRange
 		if err == nil && isNew {
 			shared, _, err = format8.SharedBins(ctx, h.Folder(plan.Earlier[len(plan.Earlier)-1].Cluster))
 		}

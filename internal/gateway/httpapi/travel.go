@@ -41,15 +41,15 @@ func (h *travelHandlers) register(rs *routes) {
 	}, h.reliability)
 }
 
-// Span is the part of a URL that chooses a period by the local clock.
-type Span struct {
+// LocalHours is the part of a URL that chooses a period by the local clock.
+type LocalHours struct {
 	Days  string `query:"days" maxLength:"100" doc:"Only these days, such as mon,tue or mon-fri."`
 	Hours string `query:"hours" maxLength:"100" doc:"Only these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."`
 	TZ    string `query:"tz" maxLength:"100" doc:"The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none."`
 }
 
 // request returns one for the whole steps that lie between two times.
-func (s Span) request(id string, fromMS, toMS, stepS int64) (*historyRequest, error) {
+func (s LocalHours) request(id string, fromMS, toMS, stepS int64) (*historyRequest, error) {
 	const longestMS = 400 * 24 * 3600 * 1000
 	stepMS := 1000 * stepS
 	fromMS, toMS = (fromMS+stepMS-1)/stepMS*stepMS, toMS/stepMS*stepMS
@@ -219,7 +219,7 @@ func (h *travelHandlers) reliability(ctx context.Context, in *struct {
 	RouteChoice
 	FromMS int64 `query:"from_ms" required:"true" minimum:"0" maximum:"7258118400000"`
 	ToMS   int64 `query:"to_ms" required:"true" minimum:"0" maximum:"7258118400000"`
-	Span
+	LocalHours
 }) (*reply[api.Reliability], error) {
 	r, err := in.request(in.ID, in.FromMS, in.ToMS, travel.QuarterHourS)
 	if err != nil {

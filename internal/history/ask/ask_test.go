@@ -223,7 +223,7 @@ func statuses(answers []Answer) (text string) {
 
 func TestWhatIsMissingOrMaskedMakesOnlyItsOwnAnswersIncomplete(t *testing.T) {
 	const from = 4*past.Hour + bin
-	oneSecond := view.Masks{Spans: []view.Span{{From: monday + from + 7, Through: monday + from + 7}}}
+	oneSecond := view.Masks{Spans: []view.SecondRange{{From: monday + from + 7, Through: monday + from + 7}}}
 	lose := func(w *world) {
 		w.must(w.files.Remove(t.Context(), fmt.Sprintf("c/_archive/recent/s%d-%d_h2.parquet", monday+from, monday+from+bin)))
 	}

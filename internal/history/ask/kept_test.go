@@ -21,7 +21,7 @@ func TestAPartialAnswerLeavesOutABinOnceAndWhollyThoughItArrivedInTwoHours(t *te
 	for name, spoil := range map[string]func(*world){
 		"all its hours lack something": func(w *world) {
 			for home := range city.StationID(3) {
-				w.Masks[home] = view.Masks{Spans: []view.Span{{From: monday + from + bin, Through: monday + from + 2*bin - 1}}}
+				w.Masks[home] = view.Masks{Spans: []view.SecondRange{{From: monday + from + bin, Through: monday + from + 2*bin - 1}}}
 			}
 		},
 		"only its last does": func(w *world) { w.offline = true },

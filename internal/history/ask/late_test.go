@@ -24,7 +24,7 @@ func TestALostFileOrAMaskMakesJustTheStepsIncompleteWhoseReadingsItMayHide(t *te
 		return past.Note{From: monday + from + first, To: monday + from + end, Fact: past.Fact{Kind: kind, Cell: past.AllCells, Part: 1, Group: hub, Age: 1, MaxAge: bin + 1}}
 	}
 	maskOf := func(second reading.Second) view.Masks {
-		return view.Masks{Spans: []view.Span{{From: monday + from + second, Through: monday + from + second}}}
+		return view.Masks{Spans: []view.SecondRange{{From: monday + from + second, Through: monday + from + second}}}
 	}
 	for name, test := range map[string]struct {
 		spoil func(*world)

@@ -74,7 +74,7 @@ func SourceOf(v *view.View, kept store.Store, log *slog.Logger, millis int64, me
 }
 
 // MaskEverywhere adds masks whose groups are not known.
-func (s *Source) MaskEverywhere(spans []view.Span) {
+func (s *Source) MaskEverywhere(spans []view.SecondRange) {
 	for _, span := range spans {
 		for _, station := range s.Archive.City.Stations {
 			s.Masks[station.ID] = s.Masks[station.ID].With(span, true)

@@ -83,7 +83,7 @@ func newWeek(t *testing.T, seed uint64, seen map[string]bool) *week {
 	for _, cluster := range []*world{w.old, w.world} {
 		cluster.offline, cluster.Archive.City.Stations = true, cluster.Archive.City.Stations[:1]
 	}
-	w.Cluster.Succession = view.Succession{Earlier: []view.EarlierFolder{{Cluster: "old", Until: first}}, Move: view.Span{From: first, Through: moved}}
+	w.Cluster.Succession = view.Succession{Earlier: []view.EarlierFolder{{Cluster: "old", Until: first}}, Move: view.SecondRange{From: first, Through: moved}}
 	w.Cluster.UnknownPast = true
 	w.Masks[0] = w.masksOfTheMove()
 	w.Archive.Store = succession.Through(w.files, &w.Cluster)
@@ -128,7 +128,7 @@ func (w *week) work() {
 	case what == 3:
 		from := midnightOf(d) + reading.Second(w.random.IntN(int(busyBins*shortBin)))
 		w.inTurn(func() {
-			w.Masks[0] = w.Masks[0].With(view.Span{From: from, Through: from + reading.Second(w.random.IntN(400))}, true)
+			w.Masks[0] = w.Masks[0].With(view.SecondRange{From: from, Through: from + reading.Second(w.random.IntN(400))}, true)
 		})
 		w.audit()
 	case what == 4:
@@ -228,7 +228,7 @@ func (w *week) auditDay(d int) {
 
 func (w *week) auditBin(b auditedBin, a *answer.Answer, mayHaveExpired bool) {
 	e := pieceOfBin(b.day, b.n)
-	masked := slices.ContainsFunc(w.Masks[0].Spans, func(s view.Span) bool { return s.From < e.To && e.From <= s.Through })
+	masked := slices.ContainsFunc(w.Masks[0].Spans, func(s view.SecondRange) bool { return s.From < e.To && e.From <= s.Through })
 	want := w.savedIn(e.From, e.To) + w.old.savedIn(e.From, e.To)
 	switch {
 	case a.Complete() && (masked || a.Count != want):

@@ -43,7 +43,7 @@ func newGateway(t *testing.T) *gateway {
 func (g *gateway) View() *view.View                    { return &g.view }
 func (g *gateway) Ready(node.Now) error                { return nil }
 func (g *gateway) Millis(now node.Now) int64           { return now.Wall }
-func (g *gateway) HeardMasks() []view.Span             { return nil }
+func (g *gateway) HeardMasks() []view.SecondRange      { return nil }
 func (g *gateway) QueriesRevision() int64              { return 0 }
 func (g *gateway) Standing(bool) iter.Seq[*view.Query] { return slices.Values([]*view.Query{}) }
 func (g *gateway) Locked(f func(node.Now) error) error { return f(g.now) }

@@ -23,7 +23,7 @@ type Gateway interface {
 	View() *view.View // nil until the node has joined
 	Ready(node.Now) error
 	Millis(node.Now) int64
-	HeardMasks() []view.Span
+	HeardMasks() []view.SecondRange
 	QueriesRevision() int64
 	// Standing returns the queries, or only those that ask for a backfill. Any goroutine may go through the result.
 	Standing(backfillsOnly bool) iter.Seq[*view.Query]

@@ -112,7 +112,7 @@ func (h *Handle) continueAgain(ctx context.Context, cluster string) error {
 
 // UnconfirmedMasks returns the seconds that only the store says are to be masked. It must be called before the view's masks are read.
 // Once the view has had them all, it no longer looks.
-func (h *Handle) UnconfirmedMasks(ctx context.Context) ([]view.Span, error) {
+func (h *Handle) UnconfirmedMasks(ctx context.Context) ([]view.SecondRange, error) {
 	if h.masksConfirmed.Load() {
 		return nil, nil
 	}
@@ -139,7 +139,7 @@ func (h *Handle) UnconfirmedMasks(ctx context.Context) ([]view.Span, error) {
 }
 
 // MasksOfAllGroups returns a mask of each span for each group.
-func MasksOfAllGroups(c *city.City, spans []view.Span) (masks []api.Mask) {
+func MasksOfAllGroups(c *city.City, spans []view.SecondRange) (masks []api.Mask) {
 	for _, span := range spans {
 		for _, station := range c.Stations {
 			masks = append(masks, api.Mask{Group: int(station.ID), Span: api.Span{FromMS: span.From.Millis(), ToMS: (span.Through + 1).Millis()}})

@@ -91,8 +91,8 @@ func (t *Takeover) Plan(ctx context.Context) (*Plan, error) {
 }
 
 // move has at least one second, so that the bin in which the cluster began is always incomplete.
-func (t *Takeover) move() view.Span {
-	return view.Span{From: t.Cluster.First, Through: max(t.Cluster.First, cmp.Or(t.Moved, t.Now))}
+func (t *Takeover) move() view.SecondRange {
+	return view.SecondRange{From: t.Cluster.First, Through: max(t.Cluster.First, cmp.Or(t.Moved, t.Now))}
 }
 
 // findOwner follows the claims to the last cluster, and gives a plan what that one had of earlier ones, and all masks on the way.

@@ -38,7 +38,7 @@ func TestAnOperatorCanLiftTheMaskOfALateMerger(t *testing.T) {
 			c.violation("nothing is masked")
 		}
 		for _, station := range c.city.Stations {
-			undo := control.Mask{Group: station.ID, Seconds: view.Span{From: 1, Through: c.Second()}, Undo: true}
+			undo := control.Mask{Group: station.ID, Seconds: view.SecondRange{From: 1, Through: c.Second()}, Undo: true}
 			c.leader().Do(func(node.Now) { c.leader().coordinator.Handle(&control.Request{Mask: &undo}, func(*control.Reply) {}) })
 		}
 		c.Run(10 * s)

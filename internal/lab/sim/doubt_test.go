@@ -166,7 +166,7 @@ func TestLateReadingsAreTakenOnceLostMachinesAreGivenUp(t *testing.T) {
 			if e.End-1 <= e.Ceilings.Short { // The pair seldom hears of the last grant, so no answer would show this.
 				c.violation("the pair of epoch %v may have used its last second", e.ID)
 			}
-			c.givenUp = view.Span{From: lostAt - 170, Through: max(c.givenUp.Through, e.End-1)}
+			c.givenUp = view.SecondRange{From: lostAt - 170, Through: max(c.givenUp.Through, e.End-1)}
 		}
 		c.disksLost = true
 		if c.seed%5 < 2 { // The new home must then ask the group that is in doubt.

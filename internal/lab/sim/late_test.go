@@ -61,10 +61,10 @@ func TestNoReadingIsLostWhileTheWholeClusterIsStoppedForAMinute(t *testing.T) {
 
 // lateSenders is what senders have learnt of each reading, in a city with a late_s.
 type lateSenders struct {
-	longestDelay reading.Second // the greatest late_s that the city has or will have
-	raisedTo     reading.Second // the greatest that was acknowledged
-	lateness     reading.Second // if it is not 0, no sender is later than this
-	givenUp      view.Span      // the readings of these seconds may be taken again
+	longestDelay reading.Second   // the greatest late_s that the city has or will have
+	raisedTo     reading.Second   // the greatest that was acknowledged
+	lateness     reading.Second   // if it is not 0, no sender is later than this
+	givenUp      view.SecondRange // the readings of these seconds may be taken again
 	takenAgain   map[reading.Reading]reading.Status
 	sent         []reading.Reading
 	fates        map[reading.Reading]*fate

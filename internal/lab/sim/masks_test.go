@@ -30,7 +30,7 @@ func TestAMaskHoldsWhileAMergerIsCutOffFromTheCoordinators(t *testing.T) {
 		masked, unaffected := about(everywhere), about(api.Box(far[0]+1e-4, far[1]+1e-4, far[0]+2e-4, far[1]+2e-4))
 		c.Run(2 * s)
 		c.Impair(c.linksToCoordinators([]string{"merger-0"}), sim.Conditions{Cut: true})
-		mask := control.Mask{Group: c.city.Shard(0), Seconds: view.Span{From: c.Second() - 2, Through: c.Second()}}
+		mask := control.Mask{Group: c.city.Shard(0), Seconds: view.SecondRange{From: c.Second() - 2, Through: c.Second()}}
 		c.leader().Do(func(node.Now) { c.leader().coordinator.Handle(&control.Request{Mask: &mask}, func(*control.Reply) {}) })
 		c.Run(30 * s)
 		seen := 0

@@ -11,18 +11,18 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// A span is a time in Unix milliseconds.
-type span struct{ from, until int64 }
+// A millisRange is a period in Unix milliseconds.
+type millisRange struct{ from, until int64 }
 
-// partOf returns the part of an answer's window that lies in the span.
-func (s span) partOf(a *api.Answer) float64 {
+// partOf returns the part of an answer's window that lies in the range.
+func (s millisRange) partOf(a *api.Answer) float64 {
 	return float64(max(0, min(s.until, a.EndMS)-max(s.from, a.StartMS))) / float64(a.EndMS-a.StartMS)
 }
 
 // checkObserved says what is wrong with a complete answer's observed fraction, or its silent stations.
 func (c *cluster) checkObserved(q *query, a *api.Answer) string {
 	q.last = *a
-	faultFree := slices.ContainsFunc(c.faultFree, func(s span) bool { return s.partOf(a) == 1 })
+	faultFree := slices.ContainsFunc(c.faultFree, func(s millisRange) bool { return s.partOf(a) == 1 })
 	if a.Refused > 0 {
 		c.tally["answers with refused readings"]++
 	}
@@ -40,7 +40,7 @@ func (c *cluster) checkObserved(q *query, a *api.Answer) string {
 		}
 		// A station that is cut off while a window waits may hold readings for it.
 		waited := api.Answer{StartMS: a.StartMS, EndMS: a.EndMS + q.row.Delay.Millis()}
-		if slices.ContainsFunc(c.faultFree, func(s span) bool { return s.partOf(&waited) == 1 }) && !slices.ContainsFunc(c.machines, wasDown) {
+		if slices.ContainsFunc(c.faultFree, func(s millisRange) bool { return s.partOf(&waited) == 1 }) && !slices.ContainsFunc(c.machines, wasDown) {
 			return fmt.Sprintf("and %d stations are silent, though all have run", a.SilentStations)
 		}
 	}
@@ -55,11 +55,11 @@ func (c *cluster) checkObserved(q *query, a *api.Answer) string {
 	if inCity == 0 {
 		return ""
 	}
-	if before := (span{0, c.view.Cluster.First.Millis()}).partOf(a); a.Observed > 1-before+1e-6 {
+	if before := (millisRange{0, c.view.Cluster.First.Millis()}).partOf(a); a.Observed > 1-before+1e-6 {
 		return fmt.Sprintf("though %.3f of it was before the cluster began", before)
 	}
 	// The member that is left may still log the second in which the others were lost.
-	during := span{c.offlineFrom/1000*1000 + 1000, c.offlineUntil}.partOf(a)
+	during := millisRange{c.offlineFrom/1000*1000 + 1000, c.offlineUntil}.partOf(a)
 	if least := (offline - footprintError) * during; least > 0 && a.Observed > 1-least {
 		return fmt.Sprintf("though groups %v, with %.3f of its area, could save nothing for %.3f of it", c.offline, offline, during)
 	}
@@ -70,7 +70,7 @@ func (c *cluster) checkObserved(q *query, a *api.Answer) string {
 func (c *cluster) expectFullyObserved() (end func()) {
 	const sealing = 500 // a fault can cost the seconds that are not sealed when it strikes
 	i := len(c.faultFree)
-	c.faultFree = append(c.faultFree, span{c.Millis(), 1 << 62})
+	c.faultFree = append(c.faultFree, millisRange{c.Millis(), 1 << 62})
 	return func() { c.faultFree[i].until = c.Millis() - int64(c.city.GraceMS) - sealing }
 }
 

@@ -43,7 +43,7 @@ type observer struct {
 
 	offline                   []city.StationID // groups that had no pair
 	offlineFrom, offlineUntil int64
-	faultFree                 []span // in which no fault may cost a reading
+	faultFree                 []millisRange // in which no fault may cost a reading
 
 	graces
 

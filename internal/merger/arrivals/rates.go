@@ -54,7 +54,7 @@ func (c *cellCounts) clear() {
 func (r *Rates) InAll() int { return max(r.counts[0].total, r.counts[1].total) }
 
 // Reaches reports whether at least so many arrive in some cells.
-func (r *Rates) Reaches(rate int, cells []grid.Span) bool {
+func (r *Rates) Reaches(rate int, cells []grid.CellRange) bool {
 	for i := range r.counts {
 		c, sum := &r.counts[i], 0
 		if c.total < rate {

@@ -25,13 +25,13 @@ type Config struct {
 	Territory *coverage.Territory
 	Tiling    *pane.Tiling
 	Newest    func() reading.Second // that is sealed
-	Open      func(node.Now, reading.Second) Span
+	Open      func(node.Now, reading.Second) Collector
 	Workers   int
 	Env       node.Env
 }
 
-// A Span collects the frames of one second.
-type Span interface {
+// A Collector gathers the frames of one second.
+type Collector interface {
 	Coverage() *coverage.Coverage
 	// TakeDelayed returns the delayed readings that it has taken since the last call.
 	TakeDelayed() []pane.Delayed
@@ -52,7 +52,7 @@ type Store struct {
 
 // A second is the delayed readings that arrived in it.
 type second struct {
-	span                Span // nil before it is opened, and once it is complete
+	span                Collector // nil before it is opened, and once it is complete
 	opened              bool
 	lacking             *coverage.Coverage // what the patches lack, once it is opened; nil if nothing
 	patches             []patch            // nil while there are no readings

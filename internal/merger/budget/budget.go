@@ -152,7 +152,7 @@ func (s *Scheduler) Plan(now reading.Second, queries []Review) (decisions []Deci
 		}
 	}
 	// This is remembered, because the needs of those that are then suspended are soon underestimated.
-	s.overflowed = s.heirs > 0 && (s.overflowed || s.inherited.plus(load{bytes: s.fixed}).exceeds(s.capacity))
+	s.overflowed = s.inheritedQueries > 0 && (s.overflowed || s.inherited.plus(load{bytes: s.fixed}).exceeds(s.capacity))
 	s.updateLoan(now)
 
 	crowded := s.used().exceeds(s.capacity.roomIn(s.capacity))

@@ -36,7 +36,7 @@ type ledger struct {
 	copies, fixedOfCopies int // of the queries that are redundant
 
 	// Of the queries that were in the view at the start.
-	heirs                     int
+	inheritedQueries          int
 	inherited, inheritedSmall load
 }
 
@@ -91,7 +91,7 @@ func (l *ledger) add(a *Account, sign int) {
 	if !e.inherited {
 		return
 	}
-	l.heirs += sign
+	l.inheritedQueries += sign
 	l.inherited = l.inherited.plus(load{change.work, sign * e.lasting})
 	if e.service != answer.Suspended && limits.Small(e.bytes, l.capacity.bytes) {
 		l.inheritedSmall.bytes += sign*e.fixed + change.bytes

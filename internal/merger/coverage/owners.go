@@ -103,10 +103,10 @@ func (c *Coverage) Homeless(f *frame.Frame) frame.Frame {
 }
 
 // Untaken returns a frame of empty shares for the lent slots that a borrower's frame lacks. That must have all its shares of the given cells.
-func (c *Coverage) Untaken(f *frame.Frame, cells []grid.Span) frame.Frame {
+func (c *Coverage) Untaken(f *frame.Frame, cells []grid.CellRange) frame.Frame {
 	return c.emptyFrame(f.Group, nil, func(cell grid.Cell) reading.Slots {
 		lacking := c.Transferred(cell, f.Group)
-		if lacking == 0 || !slices.ContainsFunc(cells, func(s grid.Span) bool { return s.First <= cell && cell <= s.Last }) {
+		if lacking == 0 || !slices.ContainsFunc(cells, func(s grid.CellRange) bool { return s.First <= cell && cell <= s.Last }) {
 			return 0
 		}
 		for i := range f.Shares {

@@ -30,7 +30,7 @@ type Request interface {
 // A Book is some queries.
 type Book interface {
 	// Orders returns their encoded orders for the homes of some cells.
-	Orders(cells []grid.Span) []byte
+	Orders(cells []grid.CellRange) []byte
 }
 
 // A Priority is a kind of fetch. Each has its own limits, so that none waits behind another.
@@ -138,7 +138,7 @@ type flight struct {
 	peer     string
 	member   int
 	requests []*pending
-	cells    []grid.Span
+	cells    []grid.CellRange
 	deadline time.Duration
 	narrow   bool
 	idle     bool
@@ -328,7 +328,7 @@ func (q *queue) starvedRetry(now node.Now) (oldest *pending) {
 	return oldest
 }
 
-func missingSpans(requests []*pending, id city.StationID) []grid.Span {
+func missingSpans(requests []*pending, id city.StationID) []grid.CellRange {
 	var all, previous []grid.Cell
 	for _, r := range requests {
 		if cells := r.MissingFrom(id); !slices.Equal(cells, previous) {
@@ -340,13 +340,13 @@ func missingSpans(requests []*pending, id city.StationID) []grid.Span {
 }
 
 // SpansOf sorts some cells, and returns them as spans.
-func SpansOf(cells []grid.Cell) (spans []grid.Span) {
+func SpansOf(cells []grid.Cell) (spans []grid.CellRange) {
 	slices.Sort(cells)
 	for _, cell := range cells {
 		if n := len(spans); n > 0 && cell <= spans[n-1].Last+1 {
 			spans[n-1].Last = cell
 		} else {
-			spans = append(spans, grid.Span{First: cell, Last: cell})
+			spans = append(spans, grid.CellRange{First: cell, Last: cell})
 		}
 	}
 	return spans
@@ -356,7 +356,7 @@ func SpansOf(cells []grid.Cell) (spans []grid.Span) {
 func (f *Fetcher) NumberFor(run uint64) { f.lastID = run * 0x9e3779b97f4a7c15 >> 1 }
 
 // Asked returns the group and the cells that a reply is about, or no cells if its fetch is no longer in flight.
-func (f *Fetcher) Asked(from string, m *wire.FetchReply) (city.StationID, []grid.Span) {
+func (f *Fetcher) Asked(from string, m *wire.FetchReply) (city.StationID, []grid.CellRange) {
 	if q := f.flights[m.ID]; q != nil && q.flight.peer == from {
 		return q.group.id, q.flight.cells
 	}

@@ -123,8 +123,8 @@ func TestALateFrameIsFetchedOnceItsGroupIsSilentUnlessItsStationSaysThatItWaits(
 // A packedNeed has the book that a fetch across a narrow link needs.
 type packedNeed struct{ *need }
 
-func (n packedNeed) Book() (Book, bool)      { return n, false }
-func (packedNeed) Orders([]grid.Span) []byte { return nil }
+func (n packedNeed) Book() (Book, bool)           { return n, false }
+func (packedNeed) Orders([]grid.CellRange) []byte { return nil }
 
 func TestAFrameIsNotFetchedAcrossANarrowLinkWhileOthersOfItsSecondAreStillComing(t *testing.T) {
 	w := newTown()

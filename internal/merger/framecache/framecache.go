@@ -51,7 +51,7 @@ func newEntry(f *Frame) entry {
 }
 
 // open leaves out the other cells, if it is given some and the frame is plain.
-func (k *entry) open(cells []grid.Span) *Frame {
+func (k *entry) open(cells []grid.CellRange) *Frame {
 	encoded := k.encoded
 	if k.sparse {
 		encoded, _ = frame.Decompress(nil, encoded)
@@ -168,7 +168,7 @@ func (s *Store) Frames(second reading.Second, group city.StationID) []*Frame {
 }
 
 // FramesOf is Frames for a caller that needs only some cells. The frames may then lack their encoding.
-func (s *Store) FramesOf(second reading.Second, group city.StationID, cells []grid.Span) (frames []*Frame) {
+func (s *Store) FramesOf(second reading.Second, group city.StationID, cells []grid.CellRange) (frames []*Frame) {
 	s.reach[0] = max(s.reach[0], s.age(second))
 	for _, k := range s.seconds[second][group] {
 		frames = append(frames, k.open(cells))

@@ -27,7 +27,7 @@ type Outbox struct {
 	subscribers []*subscriber
 
 	maskChanges int
-	masked      []view.Span
+	masked      []view.SecondRange
 }
 
 type keptPiece struct {

@@ -154,7 +154,7 @@ func (b *Book) order(home city.StationID, unknown func(key uint64) bool) form.Or
 }
 
 // Orders implements fetch.Book.
-func (b *Book) Orders(cells []grid.Span) []byte {
+func (b *Book) Orders(cells []grid.CellRange) []byte {
 	var orders []form.Order
 	for _, span := range cells {
 		for cell := span.First; cell <= span.Last; cell++ {

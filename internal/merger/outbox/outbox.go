@@ -58,7 +58,7 @@ type batch struct {
 
 type masks struct {
 	changes int
-	seconds []view.Span
+	seconds []view.SecondRange
 }
 
 type subscriber struct {

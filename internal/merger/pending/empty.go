@@ -55,7 +55,7 @@ func (t *Table) offerIfClosed(now node.Now, p *Second, group city.StationID) {
 }
 
 // OfferUntaken gives the pending seconds the lent slots that a borrower's frame lacks. The frame must have all its shares of the given cells.
-func (t *Table) OfferUntaken(now node.Now, f *form.Frame, cells []grid.Span) {
+func (t *Table) OfferUntaken(now node.Now, f *form.Frame, cells []grid.CellRange) {
 	for _, p := range t.bySecond[f.Second] {
 		t.offerEmpty(now, p, p.Coverage.Untaken(&f.Frame, cells))
 	}

@@ -36,7 +36,7 @@ func (t *Table) offerCached(now node.Now, p *Second, groups []city.StationID) (s
 }
 
 // missing returns the cells that a past second lacks of a group, or nil if it may lack all.
-func (p *Second) missing(group city.StationID) []grid.Span {
+func (p *Second) missing(group city.StationID) []grid.CellRange {
 	if p.span.Priority == fetch.Live || p.span.onlyDelayed {
 		return nil
 	}

@@ -46,7 +46,7 @@ func (a *Archiver) held() func(city.StationID) []past.Extent {
 	cluster, kept, length := a.View.Cluster, a.View.Kept(a.newest), a.length
 	archived := []past.Extent{{From: max(cluster.First, cluster.ArchivedFrom, a.newest-reading.Second(cluster.Archive.Days)*24*past.Hour), To: view.NoHold}}
 	return func(home city.StationID) (held []past.Extent) {
-		for _, s := range slices.Concat(kept, []view.Span{{From: cluster.HistoryHoldOf(home), Through: view.NoHold}}) {
+		for _, s := range slices.Concat(kept, []view.SecondRange{{From: cluster.HistoryHoldOf(home), Through: view.NoHold}}) {
 			whole := past.Extent{From: (s.From + length - 1) / length * length, To: (s.Through + 1) / length * length}
 			held = append(held, past.Without(past.Common([]past.Extent{whole}, archived), held)...)
 		}

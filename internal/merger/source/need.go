@@ -59,7 +59,7 @@ func (n *need) Book() (_ fetch.Book, pushdown bool) {
 // With noOrders a station may compress frames, but leaves nothing out of them.
 type noOrders struct{}
 
-func (noOrders) Orders([]grid.Span) []byte { return nil }
+func (noOrders) Orders([]grid.CellRange) []byte { return nil }
 
 func (n *need) Unmet(city.StationID) {}
 

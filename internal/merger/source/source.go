@@ -77,7 +77,7 @@ type job struct {
 	needs      []*need // by second of arrival; empty if no cell is wanted
 	open       int     // needs that are not complete
 	sketched   []Sketched
-	givenUp    []view.Span // the own seconds of the home's readings that may have been saved again; set at the end
+	givenUp    []view.SecondRange // the own seconds of the home's readings that may have been saved again; set at the end
 	progressAt time.Duration
 	denied     bool // some station has said that it lacks a frame
 	ended      bool
@@ -186,7 +186,7 @@ func (s *Source) offerIfClosed(now node.Now, n *need, group city.StationID) {
 }
 
 // Offer gives the jobs a frame that has arrived. If it is known to have all its shares of some cells, those are given too.
-func (s *Source) Offer(now node.Now, f *form.Frame, whole []grid.Span) {
+func (s *Source) Offer(now node.Now, f *form.Frame, whole []grid.CellRange) {
 	for _, j := range s.jobs {
 		if i := int(f.Second - j.From); 0 <= i && i < len(j.needs) && !j.needs[i].coverage.Complete() {
 			s.offer(now, j.needs[i], f)
@@ -272,12 +272,12 @@ func (s *Source) isGivenUp(group city.GroupID, arrival reading.Second) bool {
 }
 
 // givenUpIn returns, for each epoch of a shard that was given up, the seconds of which its lost frames may have readings.
-func (s *Source) givenUpIn(shard city.ShardID) (spans []view.Span) {
+func (s *Source) givenUpIn(shard city.ShardID) (spans []view.SecondRange) {
 	for _, group := range s.View.Homes.Ever(shard) {
 		epochs := s.View.Groups[group].Epochs
 		for i := range epochs {
 			if e := &epochs[i]; e.GivenUp && slices.Contains(e.Homes(), shard) {
-				spans = append(spans, view.Span{From: e.Oldest, Through: e.End - 1})
+				spans = append(spans, view.SecondRange{From: e.Oldest, Through: e.End - 1})
 			}
 		}
 	}

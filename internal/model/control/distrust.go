@@ -16,7 +16,7 @@ type Ban struct {
 // A Mask makes some seconds of a group incomplete, or has them counted again.
 type Mask struct {
 	Group   city.StationID
-	Seconds view.Span
+	Seconds view.SecondRange
 	Undo    bool `cbor:",omitempty"`
 	Stored  bool `cbor:",omitempty"` // It was set before, so its group has existed, even if the coordinators do not know of it.
 }

@@ -56,7 +56,7 @@ func TestASilentStationPutsInDoubtOnlyTheShardsOfAHubThatItFeeds(t *testing.T) {
 
 func TestOnlyALaterFrameThatListsNothingIsQuiet(t *testing.T) {
 	quiet := Frame{Group: 7, Second: 100, Graces: Graces{Delay: 5, Later: []reading.Second{5}, Quiet: true}}
-	if got, err := Decode(Select(nil, quiet.Encode(), []grid.Span{{First: 1, Last: 2}})); err != nil || !got.Quiet || got.Delay != 5 {
+	if got, err := Decode(Select(nil, quiet.Encode(), []grid.CellRange{{First: 1, Last: 2}})); err != nil || !got.Quiet || got.Delay != 5 {
 		t.Errorf("got %+v, %v", got, err)
 	}
 	first, lending := quiet, quiet

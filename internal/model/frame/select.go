@@ -27,7 +27,7 @@ func PeekDelay(b []byte) reading.Second {
 
 // Select appends to dst the frame b with only what it says of the given cells, which
 // are in order. It copies bytes and looks at no reading. It appends nothing if b is not a frame.
-func Select(dst, b []byte, cells []grid.Span) []byte {
+func Select(dst, b []byte, cells []grid.CellRange) []byte {
 	h, rows, err := split(b)
 	shares, transfers := h.shares, h.transfers
 	if err != nil || len(rows)/rowSize < shares+transfers {
@@ -67,7 +67,7 @@ func Select(dst, b []byte, cells []grid.Span) []byte {
 }
 
 // appendSelected appends the head without what it says of other cells, but with its counts of rows. It reports false if the head is malformed.
-func (h *head) appendSelected(dst []byte, cells []grid.Span) ([]byte, bool) {
+func (h *head) appendSelected(dst []byte, cells []grid.CellRange) ([]byte, bool) {
 	whole, err := readSpans(h.whole)
 	if err != nil {
 		return dst, false
@@ -97,7 +97,7 @@ const (
 
 // SelectCompressed is Select from a compressed frame to a compressed one, with the shares of only some sections. It also returns how many readings it has kept of each.
 // A new query's window needs a few cells of each of a hub's frames, and to decompress them all would take twenty times as long.
-func SelectCompressed(dst, compressed []byte, cells []grid.Span, sections Sections) (_ []byte, punctualReadings, delayedReadings int) {
+func SelectCompressed(dst, compressed []byte, cells []grid.CellRange, sections Sections) (_ []byte, punctualReadings, delayedReadings int) {
 	h, rest, err := split(compressed)
 	if err != nil {
 		return dst, 0, 0

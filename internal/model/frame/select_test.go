@@ -25,10 +25,10 @@ func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 	f.Add(seed.Encode(), uint8(1), uint8(2), uint8(2))
 	f.Add(seed.Encode(), uint8(20), uint8(0), uint8(0))
 	f.Fuzz(func(t *testing.T, b []byte, first, length, gap uint8) {
-		a := grid.Span{First: grid.Cell(first), Last: grid.Cell(first) + grid.Cell(length)}
+		a := grid.CellRange{First: grid.Cell(first), Last: grid.Cell(first) + grid.Cell(length)}
 		next := a.Last + 1 + grid.Cell(gap)
-		SelectCompressed(nil, b, []grid.Span{a}, BothSections)
-		got := Select(nil, b, []grid.Span{a, {First: next, Last: next}})
+		SelectCompressed(nil, b, []grid.CellRange{a}, BothSections)
+		got := Select(nil, b, []grid.CellRange{a, {First: next, Last: next}})
 		want, err := Decode(b)
 		byCell := func(s, t Share) int { return int(s.Cell) - int(t.Cell) }
 		inOrder := slices.IsSortedFunc(want.Refused, Refusal.Compare) && slices.IsSortedFunc(want.Shares, byCell) && slices.IsSortedFunc(want.Delayed, byCell) &&
@@ -41,11 +41,11 @@ func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 		want.Delayed = slices.DeleteFunc(want.Delayed, func(s Share) bool { return unwanted(s.Cell) })
 		whole := want.Whole
 		want.Whole = nil
-		for _, span := range []grid.Span{a, {First: next, Last: next}} {
+		for _, span := range []grid.CellRange{a, {First: next, Last: next}} {
 			var common Spans
 			for cell := range (Spans{span}).All {
 				if i := whole.from(cell); whole.Has(cell) && len(common) > 0 && cell == whole[i].First {
-					common = append(common, grid.Span{First: cell, Last: cell})
+					common = append(common, grid.CellRange{First: cell, Last: cell})
 				} else if whole.Has(cell) {
 					common = common.With(cell)
 				}
@@ -67,7 +67,7 @@ func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 			if sections&DelayedSection == 0 {
 				part.Delayed = nil
 			}
-			selected, punctual, delayed := SelectCompressed(nil, compressed, []grid.Span{a, {First: next, Last: next}}, sections)
+			selected, punctual, delayed := SelectCompressed(nil, compressed, []grid.CellRange{a, {First: next, Last: next}}, sections)
 			if got, err := Decompress(nil, selected); err != nil || !bytes.Equal(got, part.Encode()) || punctual != readingsOf(part.Shares) || delayed != readingsOf(part.Delayed) {
 				t.Fatalf("sections %d of the compressed frame are % x (%v), want %+v", sections, got, err, part)
 			}

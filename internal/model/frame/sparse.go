@@ -15,7 +15,7 @@ import (
 // Most cells of a country have no reading in a given second. So a frame names the runs of cells that it has whole, and lists a share only for those with readings.
 
 // Spans are runs of cells. They are in order, and do not overlap.
-type Spans []grid.Span
+type Spans []grid.CellRange
 
 // Has reports whether a cell is in one of the spans.
 func (s Spans) Has(cell grid.Cell) bool {
@@ -65,7 +65,7 @@ func (s Spans) With(cell grid.Cell) Spans {
 		s[last].Last = cell
 		return s
 	}
-	return append(s, grid.Span{First: cell, Last: cell})
+	return append(s, grid.CellRange{First: cell, Last: cell})
 }
 
 // Without returns the spans less one cell. It does not change them.
@@ -76,10 +76,10 @@ func (s Spans) Without(cell grid.Cell) Spans {
 	i := s.from(cell)
 	var sides Spans
 	if s[i].First < cell {
-		sides = append(sides, grid.Span{First: s[i].First, Last: cell - 1})
+		sides = append(sides, grid.CellRange{First: s[i].First, Last: cell - 1})
 	}
 	if cell < s[i].Last {
-		sides = append(sides, grid.Span{First: cell + 1, Last: s[i].Last})
+		sides = append(sides, grid.CellRange{First: cell + 1, Last: s[i].Last})
 	}
 	return slices.Concat(s[:i], sides, s[i+1:])
 }
@@ -87,7 +87,7 @@ func (s Spans) Without(cell grid.Cell) Spans {
 // common returns the cells that are in both.
 func (s Spans) common(other Spans) (both Spans) {
 	for len(s) > 0 && len(other) > 0 {
-		if span := (grid.Span{First: max(s[0].First, other[0].First), Last: min(s[0].Last, other[0].Last)}); span.First <= span.Last {
+		if span := (grid.CellRange{First: max(s[0].First, other[0].First), Last: min(s[0].Last, other[0].Last)}); span.First <= span.Last {
 			both = append(both, span)
 		}
 		if s[0].Last < other[0].Last {
@@ -150,7 +150,7 @@ func readSpans(b []byte) (s Spans, _ error) {
 		if max(gap, more, next+gap+more) > math.MaxInt32 {
 			r.Fail()
 		}
-		s = append(s, grid.Span{First: grid.Cell(next + gap), Last: grid.Cell(next + gap + more)})
+		s = append(s, grid.CellRange{First: grid.Cell(next + gap), Last: grid.Cell(next + gap + more)})
 		next += gap + more + 1
 	}
 	if r.Err != nil || len(b) > 0 && len(s.append(make([]byte, 0, 4+len(b)))) != 4+len(b) {

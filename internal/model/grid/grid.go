@@ -126,5 +126,5 @@ func (g *Grid) Bounds(c Cell) Box {
 	}
 }
 
-// A Span is the cells from First to Last inclusive.
-type Span struct{ First, Last Cell }
+// A CellRange is the cells from First to Last inclusive.
+type CellRange struct{ First, Last Cell }

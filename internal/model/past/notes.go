@@ -115,7 +115,7 @@ func extend(notes []Note, arrival reading.Second, f Fact) []Note {
 }
 
 // AppendAbout appends notes that say what this one says about the readings whose own seconds lie in a span.
-func (n Note) AppendAbout(notes []Note, seconds view.Span) []Note {
+func (n Note) AppendAbout(notes []Note, seconds view.SecondRange) []Note {
 	least, greatest := n.Ages()
 	from, to := max(n.From, seconds.From+least), min(n.To, seconds.Through+1+greatest)
 	if least == greatest && from < to {

@@ -51,15 +51,15 @@ func (g Group) AwaitsEpoch(first, last reading.Second) bool {
 }
 
 // Frameless yields the seconds that closed epochs have left without frames. They include all for which IsEmpty is true.
-func (g Group) Frameless(yield func(Span) bool) {
+func (g Group) Frameless(yield func(SecondRange) bool) {
 	var from reading.Second
 	for i := range g.Epochs {
 		e := &g.Epochs[i]
-		if from != 0 && from < e.First && !yield(Span{From: from, Through: e.First - 1}) {
+		if from != 0 && from < e.First && !yield(SecondRange{From: from, Through: e.First - 1}) {
 			return
 		}
 		from = max(from, e.First, e.Record.Second+1)
-		if e.Closed && from > 1 && from < e.End && !yield(Span{From: from, Through: e.End - 1}) {
+		if e.Closed && from > 1 && from < e.End && !yield(SecondRange{From: from, Through: e.End - 1}) {
 			return
 		}
 		from = max(from, e.End)

@@ -36,8 +36,8 @@ type Group struct {
 	Watchers []city.StationID `cbor:",omitempty"`
 }
 
-// A Span is the seconds From to Through inclusive.
-type Span struct {
+// A SecondRange is the seconds From to Through inclusive.
+type SecondRange struct {
 	_             struct{} `cbor:",toarray"`
 	From, Through reading.Second
 }

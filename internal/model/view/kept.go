@@ -11,20 +11,20 @@ import (
 //
 // The last is the retention. The others lie around the start of an outage that has outlasted it: frames do not age
 // while their stations are stopped, and late readings may still have come for them.
-func (v *View) Kept(newest reading.Second) []Span {
+func (v *View) Kept(newest reading.Second) []SecondRange {
 	times := v.City.Schedule
 	retained := times.Retained(newest)
-	spans := []Span{{From: retained, Through: newest}}
+	spans := []SecondRange{{From: retained, Through: newest}}
 	for _, g := range v.Groups {
 		for outage := range g.Frameless {
 			if outage.From < retained && retained <= outage.Through {
 				// The bin in which it began is of use only as a whole, with the whole bins in which its readings can arrive.
 				last := outage.From + times.Late() + 2*reading.Second(v.City.HistoryBinS)
-				spans = append(spans, Span{From: retained - (outage.Through - outage.From), Through: min(last, retained)})
+				spans = append(spans, SecondRange{From: retained - (outage.Through - outage.From), Through: min(last, retained)})
 			}
 		}
 	}
-	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	slices.SortFunc(spans, func(a, b SecondRange) int { return cmp.Compare(a.From, b.From) })
 	kept := spans[:1]
 	for _, s := range spans[1:] {
 		if last := &kept[len(kept)-1]; s.From <= last.Through+1 {

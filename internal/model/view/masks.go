@@ -10,14 +10,14 @@ import (
 
 // Masks are the seconds of a group that an operator has made incomplete, or the coordinators after a loss. Their frames and bins are kept, so a mask can be undone.
 type Masks struct {
-	Spans   []Span // in order, with gaps between them
-	Changes int    // so far, so that of two rows the newer is known
-	Lifts   []Lift `cbor:",omitempty"` // oldest first
+	Spans   []SecondRange // in order, with gaps between them
+	Changes int           // so far, so that of two rows the newer is known
+	Lifts   []Lift        `cbor:",omitempty"` // oldest first
 }
 
 // A Lift is a change that has taken some seconds out of the masks.
 type Lift struct {
-	Span    Span
+	Span    SecondRange
 	Changes int // with this one
 }
 
@@ -26,8 +26,8 @@ const maxLifts = 8
 
 // Lost returns the parts of a span that was masked after so many changes, and that is no longer though nobody has lifted it.
 // The masks have then gone back to a snapshot.
-func (m Masks) Lost(span Span, changes int) []Span {
-	lost := []Span{span}
+func (m Masks) Lost(span SecondRange, changes int) []SecondRange {
+	lost := []SecondRange{span}
 	for _, s := range m.Spans {
 		lost = spansWith(lost, s, false)
 	}
@@ -41,11 +41,11 @@ func (m Masks) Lost(span Span, changes int) []Span {
 
 // Has reports whether a second is masked.
 func (m Masks) Has(s reading.Second) bool {
-	return slices.ContainsFunc(m.Spans, func(span Span) bool { return span.From <= s && s <= span.Through })
+	return slices.ContainsFunc(m.Spans, func(span SecondRange) bool { return span.From <= s && s <= span.Through })
 }
 
 // With returns the masks with some seconds masked, or no longer masked.
-func (m Masks) With(span Span, masked bool) Masks {
+func (m Masks) With(span SecondRange, masked bool) Masks {
 	spans := spansWith(m.Spans, span, masked)
 	if slices.Equal(spans, m.Spans) {
 		return m
@@ -55,39 +55,39 @@ func (m Masks) With(span Span, masked bool) Masks {
 		m.Lifts = append(slices.Clone(m.Lifts), Lift{span, m.Changes})
 	}
 	if l := m.Lifts; len(l) > maxLifts {
-		l[1].Span = Span{From: min(l[0].Span.From, l[1].Span.From), Through: max(l[0].Span.Through, l[1].Span.Through)}
+		l[1].Span = SecondRange{From: min(l[0].Span.From, l[1].Span.From), Through: max(l[0].Span.Through, l[1].Span.Through)}
 		m.Lifts = l[1:]
 	}
 	return m
 }
 
-func spansWith(before []Span, span Span, masked bool) (spans []Span) {
+func spansWith(before []SecondRange, span SecondRange, masked bool) (spans []SecondRange) {
 	for _, old := range before {
 		switch {
 		case old.Through+1 < span.From || span.Through+1 < old.From:
 			spans = append(spans, old)
 		case masked:
-			span = Span{From: min(span.From, old.From), Through: max(span.Through, old.Through)}
+			span = SecondRange{From: min(span.From, old.From), Through: max(span.Through, old.Through)}
 		default:
-			spans = append(spans, Span{From: old.From, Through: span.From - 1}, Span{From: span.Through + 1, Through: old.Through})
+			spans = append(spans, SecondRange{From: old.From, Through: span.From - 1}, SecondRange{From: span.Through + 1, Through: old.Through})
 		}
 	}
 	if masked {
 		spans = append(spans, span)
 	}
-	spans = slices.DeleteFunc(spans, func(s Span) bool { return s.Through < s.From })
-	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	spans = slices.DeleteFunc(spans, func(s SecondRange) bool { return s.Through < s.From })
+	slices.SortFunc(spans, func(a, b SecondRange) int { return cmp.Compare(a.From, b.From) })
 	return spans
 }
 
 // Masked returns a few spans, in order, that have every second which is masked in any group. If there are too many, the oldest are joined.
-func (v *View) Masked() (joined []Span) {
+func (v *View) Masked() (joined []SecondRange) {
 	const most = 32
-	var all []Span
+	var all []SecondRange
 	for _, g := range v.Groups {
 		all = append(all, g.Masks.Spans...)
 	}
-	slices.SortFunc(all, func(a, b Span) int { return cmp.Compare(b.Through, a.Through) })
+	slices.SortFunc(all, func(a, b SecondRange) int { return cmp.Compare(b.Through, a.Through) })
 	for _, s := range all {
 		if n := len(joined); n == most || n > 0 && joined[n-1].From <= s.Through+1 {
 			joined[n-1].From = min(joined[n-1].From, s.From)

@@ -13,7 +13,7 @@ func TestMasksAreTheSecondsThatWereLastMasked(t *testing.T) {
 	var want [40]bool
 	for range 2000 {
 		from, masked := reading.Second(random.IntN(30)), random.IntN(2) == 0
-		span, before, changed := Span{From: from, Through: from + reading.Second(random.IntN(9))}, masks, false
+		span, before, changed := SecondRange{From: from, Through: from + reading.Second(random.IntN(9))}, masks, false
 		masks = masks.With(span, masked)
 		for s := span.From; s <= span.Through; s++ {
 			changed, want[s] = changed || want[s] != masked, masked
@@ -31,7 +31,7 @@ func TestOnlyMasksThatWentBackHaveLostAnySeconds(t *testing.T) {
 	past := []Masks{{}}
 	for range 200 {
 		from := reading.Second(random.IntN(300))
-		now := past[len(past)-1].With(Span{From: from, Through: from + reading.Second(random.IntN(30))}, random.IntN(2) == 0)
+		now := past[len(past)-1].With(SecondRange{From: from, Through: from + reading.Second(random.IntN(30))}, random.IntN(2) == 0)
 		past = append(past, now)
 		for _, then := range past {
 			for _, span := range then.Spans {

@@ -12,11 +12,11 @@ type Succession struct {
 	Earlier []EarlierFolder `cbor:",omitempty" json:"earlier,omitempty"` // oldest first
 
 	// Move is the seconds from the cluster's first in which the senders may still have been with the one before.
-	Move Span `cbor:",omitzero" json:"move,omitzero"`
+	Move SecondRange `cbor:",omitzero" json:"move,omitzero"`
 	// Masked are the earlier moves, and the masks that no group of this cluster could take. They hide all groups' readings.
-	Masked []Span `cbor:",omitempty" json:"masked,omitempty"`
+	Masked []SecondRange `cbor:",omitempty" json:"masked,omitempty"`
 	// BinsAlone are the seconds of which history has readings that the archive lacks, though its files call them empty.
-	BinsAlone []Span `cbor:",omitempty" json:"bins_alone,omitempty"`
+	BinsAlone []SecondRange `cbor:",omitempty" json:"bins_alone,omitempty"`
 }
 
 // An EarlierFolder is that of an earlier cluster, in the same store.
@@ -33,7 +33,7 @@ func (s *Succession) Has(cluster string) bool {
 }
 
 // Hidden returns the seconds that are incomplete in history and in the archive.
-func (s *Succession) Hidden() []Span {
+func (s *Succession) Hidden() []SecondRange {
 	if len(s.Earlier) == 0 {
 		return nil
 	}
@@ -41,10 +41,12 @@ func (s *Succession) Hidden() []Span {
 }
 
 // Hide adds some seconds to Masked.
-func (s *Succession) Hide(span Span) { s.Masked = spansWith(s.Masked, span, true) }
+func (s *Succession) Hide(span SecondRange) { s.Masked = spansWith(s.Masked, span, true) }
 
 // BinsAlone returns all seconds that are as Succession.BinsAlone.
-func (c *Cluster) BinsAlone() []Span { return slices.Concat(c.Succession.BinsAlone, c.Adopted.Foreign) }
+func (c *Cluster) BinsAlone() []SecondRange {
+	return slices.Concat(c.Succession.BinsAlone, c.Adopted.Foreign)
+}
 
 // MovedBy returns the second from which the stations have had all of the city's readings, or 0 if the cluster continues no other.
 func (c *Cluster) MovedBy() reading.Second {

@@ -76,8 +76,8 @@ type Cluster struct {
 
 	// Only 0.9.0 set these two, when it copied the history of a cluster that overlapped this one.
 	// Before AdoptedTo the archive may have readings that the stations lack. Foreign are as Succession.BinsAlone.
-	AdoptedTo reading.Second           `cbor:",omitempty"`
-	Adopted   struct{ Foreign []Span } `cbor:",omitzero"`
+	AdoptedTo reading.Second                  `cbor:",omitempty"`
+	Adopted   struct{ Foreign []SecondRange } `cbor:",omitzero"`
 
 	Sources []Source `cbor:",omitempty"` // oldest first
 

@@ -39,8 +39,8 @@ type Answers struct {
 	Answers []byte         // in the encoding of package answer
 	Trace   *trace.Trace   `cbor:",omitempty"` // of live answers, and not in a replay
 
-	MaskChanges int         `cbor:",omitempty"` // how many the merger knew of when it made the batch, in all groups
-	Masked      []view.Span `cbor:",omitempty"` // as view.View.Masked, after those
+	MaskChanges int                `cbor:",omitempty"` // how many the merger knew of when it made the batch, in all groups
+	Masked      []view.SecondRange `cbor:",omitempty"` // as view.View.Masked, after those
 }
 
 // ReplayRequest asks for the batches From to To inclusive, which a gateway missed.

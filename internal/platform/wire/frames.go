@@ -114,9 +114,9 @@ type FetchRequest struct {
 	ID       uint64
 	Group    city.StationID
 	From, To reading.Second
-	Delay    reading.Second `cbor:",omitempty"` // of the grace whose frames are wanted
-	Cells    []grid.Span    `cbor:",omitempty"` // in order; only these cells' shares and slot transfers are wanted. None means all.
-	MaxBytes int            `cbor:",omitempty"` // at which the reply ends, though it has at least one second
+	Delay    reading.Second   `cbor:",omitempty"` // of the grace whose frames are wanted
+	Cells    []grid.CellRange `cbor:",omitempty"` // in order; only these cells' shares and slot transfers are wanted. None means all.
+	MaxBytes int              `cbor:",omitempty"` // at which the reply ends, though it has at least one second
 
 	// The member may pack the frames in this form, by these orders.
 	Form        view.Form `cbor:",omitempty"`

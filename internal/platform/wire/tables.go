@@ -24,8 +24,8 @@ type TablePiece struct {
 	Part        table.Part
 
 	// As in Answers.
-	MaskChanges int         `cbor:",omitempty"`
-	Masked      []view.Span `cbor:",omitempty"`
+	MaskChanges int                `cbor:",omitempty"`
+	Masked      []view.SecondRange `cbor:",omitempty"`
 }
 
 // TableAck says that a gateway has a piece, or has no use for it.

@@ -20,8 +20,8 @@ type Cover struct {
 
 	grid   *grid.Grid
 	bounds grid.Box
-	spans  []grid.Span
-	inner  []grid.Span
+	spans  []grid.CellRange
+	inner  []grid.CellRange
 	border []grid.Cell
 
 	// One of these has the edges that the terms name.
@@ -59,10 +59,10 @@ func (c *Cover) edge(index uint32) edge {
 
 // Spans returns, in order, the cells that the area touches: none if it lies outside the city.
 // The caller must not change them, nor those of Inner and Border.
-func (c *Cover) Spans() []grid.Span { return c.spans }
+func (c *Cover) Spans() []grid.CellRange { return c.spans }
 
 // Inner returns, in order, the cells that are wholly in the area.
-func (c *Cover) Inner() []grid.Span { return c.inner }
+func (c *Cover) Inner() []grid.CellRange { return c.inner }
 
 // Border returns, in order, the other cells that the area touches.
 func (c *Cover) Border() []grid.Cell { return c.border }
@@ -116,7 +116,7 @@ func (c *Cover) Within(cell grid.Cell, box grid.Box, buffer *Clip) (_ Clip, some
 	return *buffer, len(buffer.terms) > 0, false
 }
 
-func inSpans(spans []grid.Span, cell grid.Cell) bool {
+func inSpans(spans []grid.CellRange, cell grid.Cell) bool {
 	i := sort.Search(len(spans), func(i int) bool { return spans[i].Last >= cell })
 	return i < len(spans) && spans[i].First <= cell
 }

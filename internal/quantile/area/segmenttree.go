@@ -36,8 +36,8 @@ type step struct {
 // The lists do not find these, because an edge's northern end is not counted as a crossing.
 type levelRun struct{ y, west, east int32 }
 
-// A span flips some parts for the points east of an edge, from one latitude up to, but not including, another.
-type span struct {
+// An edgeRange flips some parts for the points east of an edge, from one latitude up to, but not including, another.
+type edgeRange struct {
 	step
 	from, to int64
 }
@@ -47,10 +47,10 @@ func newSegmentTree(terms []term, edges []edge, corner grid.Point) (t segmentTre
 	t.edges = edges
 	bottom := int64(corner.Y)
 	top := bottom + math.MaxUint16 + 1
-	var spans []span
+	var ranges []edgeRange
 	add := func(edge uint32, part partSet, from, to int64) {
 		if from < to {
-			spans = append(spans, span{step{edge, part}, from, to})
+			ranges = append(ranges, edgeRange{step{edge, part}, from, to})
 		}
 	}
 	for part := partSet(1); part != 0 && len(terms) > 0; terms = terms[1:] {
@@ -74,7 +74,7 @@ func newSegmentTree(terms []term, edges []edge, corner grid.Point) (t segmentTre
 		}
 	}
 	t.joinLevelRuns()
-	t.insert(spans, bottom, top)
+	t.insert(ranges, bottom, top)
 	return t, terms
 }
 
@@ -98,9 +98,9 @@ func (t *segmentTree) joinLevelRuns() {
 	t.level = joined
 }
 
-func (t *segmentTree) insert(spans []span, bottom, top int64) {
+func (t *segmentTree) insert(ranges []edgeRange, bottom, top int64) {
 	t.bottoms = []int64{bottom, top}
-	for _, c := range spans {
+	for _, c := range ranges {
 		t.bottoms = append(t.bottoms, c.from, c.to)
 	}
 	slices.Sort(t.bottoms)
@@ -108,7 +108,7 @@ func (t *segmentTree) insert(spans []span, bottom, top int64) {
 	t.parity = make([]partSet, len(t.bottoms))
 	leaves := 1 << bits.Len(uint(len(t.bottoms)-2))
 	listed := make([][]step, 2*leaves)
-	for _, c := range spans {
+	for _, c := range ranges {
 		first, end := t.slabOf(c.from), t.slabOf(c.to)
 		if c.edge == noEdge {
 			t.parity[first] ^= c.flips

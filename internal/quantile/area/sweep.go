@@ -209,12 +209,12 @@ func (s *sweep) addInner(first, last grid.Cell) {
 	s.spans = extend(s.spans, first, last)
 }
 
-func extend(spans []grid.Span, first, last grid.Cell) []grid.Span {
+func extend(spans []grid.CellRange, first, last grid.Cell) []grid.CellRange {
 	if n := len(spans); n > 0 && spans[n-1].Last+1 == first {
 		spans[n-1].Last = last
 		return spans
 	}
-	return append(spans, grid.Span{First: first, Last: last})
+	return append(spans, grid.CellRange{First: first, Last: last})
 }
 
 // addBorder makes the clip of a cell from the edges that touch it, which come part by part.

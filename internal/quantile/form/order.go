@@ -26,20 +26,20 @@ const NoBound = 1
 // An Order tells a station the Demand for one home's readings.
 type Order struct {
 	Home    city.StationID
-	Corners grid.Span // the south-west and north-east cells of a rectangle around the home's cells
+	Corners grid.CellRange // the south-west and north-east cells of a rectangle around the home's cells
 	Demand
 	Queries []Query // those of the keys that the station may not know yet
 }
 
 // CornersOf returns an order's Corners for a home's cells, which are in order.
-func CornersOf(g *grid.Grid, cells []grid.Cell) grid.Span {
+func CornersOf(g *grid.Grid, cells []grid.Cell) grid.CellRange {
 	west, south := g.ColRow(cells[0])
 	east, north := g.ColRow(cells[len(cells)-1])
 	for _, cell := range cells {
 		col, _ := g.ColRow(cell)
 		west, east = min(west, col), max(east, col)
 	}
-	return grid.Span{First: g.At(west, south), Last: g.At(east, north)}
+	return grid.CellRange{First: g.At(west, south), Last: g.At(east, north)}
 }
 
 // A Query is what a station needs to know of a query.

@@ -93,7 +93,7 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 
 // AppendCells appends what Pack would make of some cells of a compressed frame, in a form other than the plain one. Delayed readings travel exact,
 // so they are never decompressed. If they are the most, neither are the others. It also returns how many bytes were.
-func (p *Packer) AppendCells(dst, compressed []byte, cells []grid.Span, form view.Form, errorBudget float64) (_ []byte, decompressed int) {
+func (p *Packer) AppendCells(dst, compressed []byte, cells []grid.CellRange, form view.Form, errorBudget float64) (_ []byte, decompressed int) {
 	all, punctual, delayed := frame.SelectCompressed(append(dst, compressedMark), compressed, cells, frame.BothSections)
 	if delayed > punctual || p.gaveUp {
 		return all, 0

@@ -32,7 +32,7 @@ type Packer struct {
 
 // A home is the compiled order for one home's readings.
 type home struct {
-	corners   grid.Span
+	corners   grid.CellRange
 	grid      grid.Grid // the order's rectangle, cut into the city's cells
 	queries   []*query  // in order of key
 	strictest float64

@@ -116,7 +116,7 @@ func (q *Query) addTiles(g *grid.Grid, t tile, territory *Territory) {
 }
 
 // innerCells reports whether some, and whether all, of a tile's cells are in the spans.
-func innerCells(g *grid.Grid, spans []grid.Span, t tile) (some, all bool) {
+func innerCells(g *grid.Grid, spans []grid.CellRange, t tile) (some, all bool) {
 	corner := g.At(t.col, t.row)
 	spans = spans[sort.Search(len(spans), func(i int) bool { return spans[i].Last >= corner }):]
 	all = true
@@ -133,7 +133,7 @@ func innerCells(g *grid.Grid, spans []grid.Span, t tile) (some, all bool) {
 }
 
 // paneOfCells is Pane for shares that are in order of cell, and the spans of the query's cover. It looks only at the shares in those.
-func (q *Query) paneOfCells(spans []grid.Span, shares []frame.Share, seconds int) sketch.Pane {
+func (q *Query) paneOfCells(spans []grid.CellRange, shares []frame.Share, seconds int) sketch.Pane {
 	g := GetCollector()
 	defer g.Release()
 	for _, span := range spans {

@@ -19,8 +19,8 @@ type Survey struct {
 	grid    *grid.Grid
 	times   schedule.Schedule
 	queries []*Query
-	areas   []float64     // of each query, in cells
-	spans   [][]grid.Span // of each query
+	areas   []float64          // of each query, in cells
+	spans   [][]grid.CellRange // of each query
 	homes   map[city.StationID]*surveyedHome
 }
 

@@ -11,31 +11,31 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// spanSeconds divides time into the spans in which digests are kept, checked and sent.
-const spanSeconds = 64
+// sectionSeconds divides time into the sections in which digests are kept, checked and sent.
+const sectionSeconds = 64
 
-// A Span is the digests of consecutive seconds, with the link that comes before them.
-type Span struct {
+// A Section is the digests of consecutive seconds, with the link that comes before them.
+type Section struct {
 	Base    epoch.Link
 	Digests []epoch.Hash
 }
 
-func (s Span) last() reading.Second { return s.Base.Second + reading.Second(len(s.Digests)) }
+func (s Section) last() reading.Second { return s.Base.Second + reading.Second(len(s.Digests)) }
 
-// through returns the part of the span up to a second, which it has.
-func (s Span) through(second reading.Second) Span {
-	return Span{s.Base, s.Digests[:second-s.Base.Second]}
+// through returns the part of the section up to a second, which it has.
+func (s Section) through(second reading.Second) Section {
+	return Section{s.Base, s.Digests[:second-s.Base.Second]}
 }
 
-// After returns the part of the span that follows a second.
-func (s Span) After(second reading.Second) Span {
+// After returns the part of the section that follows a second.
+func (s Section) After(second reading.Second) Section {
 	for len(s.Digests) > 0 && s.Base.Second < second {
-		s = Span{s.Base.Next(s.Digests[0]), s.Digests[1:]}
+		s = Section{s.Base.Next(s.Digests[0]), s.Digests[1:]}
 	}
 	return s
 }
 
-func (s Span) head() epoch.Link {
+func (s Section) head() epoch.Link {
 	link := s.Base
 	for _, digest := range s.Digests {
 		link = link.Next(digest)
@@ -43,17 +43,17 @@ func (s Span) head() epoch.Link {
 	return link
 }
 
-// A held span lies within one multiple of spanSeconds.
+// A held section lies within one multiple of sectionSeconds.
 type held struct {
-	Span
+	Section
 	head epoch.Link
 }
 
 // A Chain is what a station has of one epoch's digests. It may have gaps, and parts that turn out to be false.
 type Chain struct {
-	id    epoch.ID
-	store *Store
-	spans []*held // in order, and disjoint
+	id       epoch.ID
+	store    *Store
+	sections []*held // in order, and disjoint
 }
 
 // Add notes the digest of the second after a link.
@@ -68,26 +68,26 @@ func (c *Chain) Add(previous epoch.Link, digest epoch.Hash) {
 func (c *Chain) put(previous epoch.Link, digest epoch.Hash) {
 	second := previous.Second + 1
 	at, found := c.search(second)
-	if found { // the newer word replaces the rest of that span
-		s := c.spans[at]
-		s.Span = s.through(second - 1)
+	if found { // the newer word replaces the rest of that section
+		s := c.sections[at]
+		s.Section = s.through(second - 1)
 		if len(s.Digests) == 0 {
-			c.spans = slices.Delete(c.spans, at, at+1)
+			c.sections = slices.Delete(c.sections, at, at+1)
 		} else {
-			s.head, at = s.Span.head(), at+1
+			s.head, at = s.Section.head(), at+1
 		}
 	}
-	if at == 0 || c.spans[at-1].head != previous || second%spanSeconds == 0 {
-		c.spans = slices.Insert(c.spans, at, &held{Span: Span{Base: previous}})
+	if at == 0 || c.sections[at-1].head != previous || second%sectionSeconds == 0 {
+		c.sections = slices.Insert(c.sections, at, &held{Section: Section{Base: previous}})
 		at++
 	}
-	s := c.spans[at-1]
+	s := c.sections[at-1]
 	s.Digests, s.head = append(s.Digests, digest), previous.Next(digest)
 }
 
-// search returns the place of the span that has a second, or of the first after it.
+// search returns the place of the section that has a second, or of the first after it.
 func (c *Chain) search(second reading.Second) (int, bool) {
-	return slices.BinarySearchFunc(c.spans, second, func(s *held, second reading.Second) int {
+	return slices.BinarySearchFunc(c.sections, second, func(s *held, second reading.Second) int {
 		switch {
 		case s.head.Second < second:
 			return -1
@@ -104,12 +104,12 @@ func (c *Chain) At(second reading.Second) (epoch.Hash, bool) {
 	if !found {
 		return epoch.Hash{}, false
 	}
-	return c.spans[at].Digests[second-c.spans[at].Base.Second-1], true
+	return c.sections[at].Digests[second-c.sections[at].Base.Second-1], true
 }
 
 // All yields what At would, in order.
 func (c *Chain) All(yield func(reading.Second, epoch.Hash) bool) {
-	for _, s := range c.spans {
+	for _, s := range c.sections {
 		for i, digest := range s.Digests {
 			if !yield(s.Base.Second+1+reading.Second(i), digest) {
 				return
@@ -120,8 +120,8 @@ func (c *Chain) All(yield func(reading.Second, epoch.Hash) bool) {
 
 // HasGap reports whether some digests do not lead to the newest link.
 func (c *Chain) HasGap() bool {
-	for i := 1; i < len(c.spans); i++ {
-		if c.spans[i-1].head != c.spans[i].Base {
+	for i := 1; i < len(c.sections); i++ {
+		if c.sections[i-1].head != c.sections[i].Base {
 			return true
 		}
 	}
@@ -130,18 +130,18 @@ func (c *Chain) HasGap() bool {
 
 // Oldest returns the first link, or the zero link.
 func (c *Chain) Oldest() epoch.Link {
-	if len(c.spans) == 0 {
+	if len(c.sections) == 0 {
 		return epoch.Link{}
 	}
-	return c.spans[0].Base
+	return c.sections[0].Base
 }
 
 // Newest returns the last link, or the zero link.
 func (c *Chain) Newest() epoch.Link {
-	if len(c.spans) == 0 {
+	if len(c.sections) == 0 {
 		return epoch.Link{}
 	}
-	return c.spans[len(c.spans)-1].head
+	return c.sections[len(c.sections)-1].head
 }
 
 // Back follows the chain from a trusted link towards a second. It returns the oldest link that it can reach, which is before that
@@ -152,7 +152,7 @@ func (c *Chain) Back(trusted epoch.Link, second reading.Second) epoch.Link {
 		if !found {
 			break
 		}
-		s := c.spans[at]
+		s := c.sections[at]
 		if s.head != trusted && s.through(trusted.Second).head() != trusted {
 			break
 		}
@@ -170,22 +170,22 @@ func (c *Chain) Digest(trusted epoch.Link, second reading.Second) (epoch.Hash, b
 }
 
 // Before returns as many as limit digests that lead to a link, for a station that lacks them.
-func (c *Chain) Before(link epoch.Link, limit int) Span {
-	span := Span{Base: c.Back(link, link.Second-reading.Second(limit))}
-	for before := span.Base.Second; before < link.Second; before++ { // The link is a peer's, and may have the greatest second.
+func (c *Chain) Before(link epoch.Link, limit int) Section {
+	section := Section{Base: c.Back(link, link.Second-reading.Second(limit))}
+	for before := section.Base.Second; before < link.Second; before++ { // The link is a peer's, and may have the greatest second.
 		digest, _ := c.At(before + 1)
-		span.Digests = append(span.Digests, digest)
+		section.Digests = append(section.Digests, digest)
 	}
-	return span
+	return section
 }
 
 // Fill takes digests from another station, and reports whether they lead to a trusted link.
-func (c *Chain) Fill(trusted epoch.Link, span Span) bool {
-	if len(span.Digests) == 0 || span.head() != trusted {
+func (c *Chain) Fill(trusted epoch.Link, section Section) bool {
+	if len(section.Digests) == 0 || section.head() != trusted {
 		return false
 	}
-	link := span.Base
-	for _, digest := range span.Digests {
+	link := section.Base
+	for _, digest := range section.Digests {
 		c.put(link, digest) // even one that it has, since the link before it may be false
 		c.store.unsaved.add(c.id, link, digest)
 		link = link.Next(digest)

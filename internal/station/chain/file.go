@@ -20,11 +20,11 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A file is a sequence of rows, each of which is a Span. Numbers are little-endian:
+// A file is a sequence of rows, each of which is a Section. Numbers are little-endian:
 //
 //	group u32, epoch u32, the base's second i64, the number of digests u32, the base's head, the digests, xxHash of all these u64
 //
-// The epoch's top two bits are 0, or for hearsay the witness's seat plus 1.
+// The epoch's top two bits are 0, or for unverified digests the witness's seat plus 1.
 // A later row replaces what earlier ones say of its seconds. Reading stops at a damaged row: digests can be fetched again.
 const (
 	suffix        = ".chain1"
@@ -62,7 +62,7 @@ func (f *file) note(r row) { f.newest[r.id.Group] = max(f.newest[r.id.Group], r.
 
 type row struct {
 	id epoch.ID
-	Span
+	Section
 	head epoch.Link
 }
 
@@ -74,7 +74,7 @@ func (rs *rows) add(id epoch.ID, previous epoch.Link, digest epoch.Hash) {
 		at--
 	}
 	if at < 0 || (*rs)[at].head != previous {
-		*rs, at = append(*rs, row{id: id, Span: Span{Base: previous}}), len(*rs)
+		*rs, at = append(*rs, row{id: id, Section: Section{Base: previous}}), len(*rs)
 	}
 	r := &(*rs)[at]
 	r.Digests, r.head = append(r.Digests, digest), previous.Next(digest)
@@ -154,8 +154,8 @@ func (s *Store) Of(id epoch.ID) *Chain {
 	return s.chains[id]
 }
 
-// Hearsay returns the digests of an epoch that only the station in one of its seats vouches for.
-func (s *Store) Hearsay(id epoch.ID, seat int) *Chain {
+// Unverified returns the digests of an epoch that only the station in one of its seats vouches for.
+func (s *Store) Unverified(id epoch.ID, seat int) *Chain {
 	id.Number |= uint32(seat+1) << 30
 	return s.Of(id)
 }
@@ -182,8 +182,8 @@ func (s *Store) Advance(now node.Now, expired func(city.StationID, reading.Secon
 		return
 	}
 	maps.DeleteFunc(s.chains, func(id epoch.ID, c *Chain) bool {
-		c.spans = slices.DeleteFunc(c.spans, func(span *held) bool { return expired(id.Group, span.head.Second) })
-		return len(c.spans) == 0
+		c.sections = slices.DeleteFunc(c.sections, func(section *held) bool { return expired(id.Group, section.head.Second) })
+		return len(c.sections) == 0
 	})
 	waiters := s.waiters
 	s.busy, s.saving, s.unsaved, s.waiters = true, s.unsaved, nil, nil

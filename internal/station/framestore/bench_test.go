@@ -46,7 +46,7 @@ func BenchmarkAnHourOfAMeanStation(b *testing.B) {
 			Open(Frames, folder, env, 0, v)
 		}
 	})
-	for name, cells := range map[string][]grid.Span{"fetch a minute": nil, "fetch a tenth of its cells": {{First: 4, Last: 4}}} {
+	for name, cells := range map[string][]grid.CellRange{"fetch a minute": nil, "fetch a tenth of its cells": {{First: 4, Last: 4}}} {
 		b.Run(name, func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				from := first + reading.Second(i%59*60)

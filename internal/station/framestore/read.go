@@ -31,7 +31,7 @@ func (it item) onDisk() bool { return it.segment != 0 }
 type readJob struct {
 	kind      Kind
 	items     []item // in order of second
-	cells     []grid.Span
+	cells     []grid.CellRange
 	packing   *packing
 	limit     int // of the reply's bytes
 	workLimit time.Duration
@@ -137,7 +137,7 @@ func (j *readJob) take(stored []byte) {
 	case j.packing != nil:
 		cells := j.cells
 		if len(cells) == 0 {
-			cells = []grid.Span{{Last: grid.MaxCells - 1}}
+			cells = []grid.CellRange{{Last: grid.MaxCells - 1}}
 		}
 		reply, decompressed := j.packing.AppendCells(j.reply, stored, cells, j.packing.form, j.packing.errorBudget)
 		j.reply, j.work = reply, j.work+j.packing.TakeWork()+time.Duration(decompressed)*workPerKB/1000

@@ -45,21 +45,21 @@ type repairState struct {
 
 // A repairTask is what remains to be fetched from one peer, according to one message of digests.
 type repairTask struct {
-	peer      string
-	series    Series
-	handoffID uint64         // not 0 if the peer wants a wire.HandoffAck
-	through   reading.Second // the last second that the digests cover
-	final     bool           // the peer had finished with every epoch that was closed
-	round     int            // of the startupRepair, when the digests came
-	unchecked bool           // it has passed over frames that could not be checked yet
-	unproved  bool           // it was sent a frame whose digest no member has
-	epochs    finishedEpochs // the peer's
-	gap       reading.Second // the last from before an upgrade that it has filled
-	spans     []span         // oldest first, and done from the end: new queries want the newest frames
+	peer       string
+	series     Series
+	handoffID  uint64         // not 0 if the peer wants a wire.HandoffAck
+	through    reading.Second // the last second that the digests cover
+	final      bool           // the peer had finished with every epoch that was closed
+	round      int            // of the startupRepair, when the digests came
+	unchecked  bool           // it has passed over frames that could not be checked yet
+	unproved   bool           // it was sent a frame whose digest no member has
+	epochs     finishedEpochs // the peer's
+	gap        reading.Second // the last from before an upgrade that it has filled
+	mismatches []mismatch     // oldest first, and done from the end: new queries want the newest frames
 }
 
-// A span is some seconds in which a peer's frames differ from this station's.
-type span struct {
+// A mismatch is some seconds in which a peer's frames differ from this station's.
+type mismatch struct {
 	from, to reading.Second
 	digest   uint64
 	next     reading.Second // the first that has not been asked for
@@ -150,13 +150,13 @@ func (st *Store) receiveDigests(from string, m *wire.FrameDigests) {
 		first := m.From + reading.Second(i*wire.DigestSpan)
 		last := min(first+wire.DigestSpan-1, m.To, math.MaxInt64-1) // so that a loop can pass it
 		if digest != 0 && last >= st.oldestCompared(idx) && digest != idx.digest(first, last) {
-			task.spans = append(task.spans, span{first, last, digest, first})
+			task.mismatches = append(task.mismatches, mismatch{first, last, digest, first})
 		}
 	}
 	// A task that is under way is left to finish. Later digests will show what it misses.
 	underWay := slices.ContainsFunc(st.repairs.tasks, func(o *repairTask) bool { return o.peer == from && o.series == m.Series })
 	switch {
-	case len(task.spans) == 0:
+	case len(task.mismatches) == 0:
 		st.finishTask(task)
 	case underWay:
 	case st.hasSeat(from, m.Group):
@@ -201,14 +201,14 @@ func (st *Store) repair(now node.Now) time.Duration {
 	return never
 }
 
-// ask sends a repair request for the newest span that still differs. It reports false if the task is over.
+// ask sends a repair request for the newest mismatch that still differs. It reports false if the task is over.
 func (st *Store) ask(task *repairTask) bool {
 	if !st.isMember(task.series.Group) {
 		return false
 	}
 	idx := st.indexFor(task.series)
-	for ; len(task.spans) > 0; task.spans = task.spans[:len(task.spans)-1] {
-		if p := task.spans[len(task.spans)-1]; p.next <= p.to && p.digest != idx.digest(p.from, p.to) && st.wantsAny(task, p.next, p.to) {
+	for ; len(task.mismatches) > 0; task.mismatches = task.mismatches[:len(task.mismatches)-1] {
+		if p := task.mismatches[len(task.mismatches)-1]; p.next <= p.to && p.digest != idx.digest(p.from, p.to) && st.wantsAny(task, p.next, p.to) {
 			st.repairs.requestID++
 			return st.env.Send(task.peer, &wire.RepairRequest{ID: st.repairs.requestID, Series: task.series, From: p.next, To: p.to, Have: idx.sums(p.next, p.to)})
 		}
@@ -248,7 +248,7 @@ func (st *Store) receiveRepairReply(now node.Now, from string, m *wire.RepairRep
 		st.take(now, task, b)
 		size += len(b)
 	}
-	p := &task.spans[len(task.spans)-1]
+	p := &task.mismatches[len(task.mismatches)-1]
 	if m.Through < p.next {
 		m.Through = p.to // the peer no longer has what it offered
 	}

@@ -44,11 +44,11 @@ type request struct {
 	peer     string // none for a scrub
 	series   Series
 	from, to reading.Second
-	cells    []grid.Span // none means all
-	except   []uint64    // sorted checksums of the frames to leave out
-	packing  *packing    // nil for plain frames
-	maxBytes int         // 0 if the peer sets no limit
-	live     bool        // for the newest few seconds, and so not throttled
+	cells    []grid.CellRange // none means all
+	except   []uint64         // sorted checksums of the frames to leave out
+	packing  *packing         // nil for plain frames
+	maxBytes int              // 0 if the peer sets no limit
+	live     bool             // for the newest few seconds, and so not throttled
 	reply    func(*readJob) wire.Message
 	expires  time.Duration
 }

@@ -58,7 +58,7 @@ func TestAFetchGetsOnlyItsGroupSecondsAndCells(t *testing.T) {
 	}
 	s.sync()
 	s.Add(c.now, frameOf(1, first+7, 2, 0))
-	reply := s.fetch(&wire.FetchRequest{ID: 5, Group: 1, From: first + 7, To: math.MaxInt64, Cells: []grid.Span{{First: 3, Last: 4}}})
+	reply := s.fetch(&wire.FetchRequest{ID: 5, Group: 1, From: first + 7, To: math.MaxInt64, Cells: []grid.CellRange{{First: 3, Last: 4}}})
 	if reply.ID != 5 || reply.Through != first+9 || len(reply.Frames) != 4 {
 		t.Fatalf("%d frames through %d", len(reply.Frames), reply.Through-first)
 	}

@@ -20,7 +20,7 @@ func pushdownOf(c *city.City, slivers int32) *wire.FetchRequest {
 	}
 	order := form.Order{Home: c.Shard(0), Demand: form.Demand{Keys: []uint64{q.Key}, Strictest: form.NoBound}}
 	order.Define(&c.Grid, q)
-	return &wire.FetchRequest{From: first, To: first + 59, Cells: []grid.Span{{}}, Form: view.Panes, ErrorBudget: 0.5, Orders: form.EncodeOrders(order)}
+	return &wire.FetchRequest{From: first, To: first + 59, Cells: []grid.CellRange{{}}, Form: view.Panes, ErrorBudget: 0.5, Orders: form.EncodeOrders(order)}
 }
 
 func TestAQueryThatIsCostlyToClipGetsPlainFramesAndNotPanes(t *testing.T) {

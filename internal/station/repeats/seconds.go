@@ -9,45 +9,45 @@ import (
 )
 
 // Seconds is a set of seconds that mostly follow each other. The zero value is empty.
-type Seconds struct{ spans []span } // in order, and with gaps between them
+type Seconds struct{ runs []secondRun } // in order, and with gaps between them
 
-type span struct{ from, through reading.Second }
+type secondRun struct{ from, through reading.Second }
 
-// search returns the place of the first span that reaches a second.
+// search returns the place of the first run that reaches a second.
 func (s *Seconds) search(at reading.Second) int {
-	return sort.Search(len(s.spans), func(i int) bool { return s.spans[i].through >= at })
+	return sort.Search(len(s.runs), func(i int) bool { return s.runs[i].through >= at })
 }
 
 // Add puts a second in the set.
 func (s *Seconds) Add(at reading.Second) {
-	joined, first := span{at, at}, s.search(at-1)
+	joined, first := secondRun{at, at}, s.search(at-1)
 	end := first
-	for ; end < len(s.spans) && s.spans[end].from <= at+1; end++ {
-		joined = span{min(joined.from, s.spans[end].from), max(joined.through, s.spans[end].through)}
+	for ; end < len(s.runs) && s.runs[end].from <= at+1; end++ {
+		joined = secondRun{min(joined.from, s.runs[end].from), max(joined.through, s.runs[end].through)}
 	}
-	s.spans = slices.Replace(s.spans, first, end, joined)
+	s.runs = slices.Replace(s.runs, first, end, joined)
 }
 
 // Remove takes a second out of the set.
 func (s *Seconds) Remove(at reading.Second) {
 	if i := s.search(at); s.Covers(at, at) {
-		rest := slices.DeleteFunc([]span{{s.spans[i].from, at - 1}, {at + 1, s.spans[i].through}}, func(r span) bool { return r.from > r.through })
-		s.spans = slices.Replace(s.spans, i, i+1, rest...)
+		rest := slices.DeleteFunc([]secondRun{{s.runs[i].from, at - 1}, {at + 1, s.runs[i].through}}, func(r secondRun) bool { return r.from > r.through })
+		s.runs = slices.Replace(s.runs, i, i+1, rest...)
 	}
 }
 
 // Covers reports whether the set has all the seconds from from to through inclusive.
 func (s *Seconds) Covers(from, through reading.Second) bool {
 	i := s.search(through)
-	return i < len(s.spans) && s.spans[i].from <= from
+	return i < len(s.runs) && s.runs[i].from <= from
 }
 
 // Missing yields those of them that it lacks, newest first. The set may change meanwhile.
 func (s *Seconds) Missing(from, through reading.Second) iter.Seq[reading.Second] {
 	return func(yield func(reading.Second) bool) {
 		for at := through; at >= from; at-- {
-			if i := s.search(at); i < len(s.spans) && s.spans[i].from <= at {
-				at = s.spans[i].from
+			if i := s.search(at); i < len(s.runs) && s.runs[i].from <= at {
+				at = s.runs[i].from
 			} else if !yield(at) {
 				return
 			}
@@ -57,9 +57,9 @@ func (s *Seconds) Missing(from, through reading.Second) iter.Seq[reading.Second]
 
 // Forget drops the seconds before one.
 func (s *Seconds) Forget(before reading.Second) {
-	s.spans = s.spans[s.search(before):]
-	if len(s.spans) > 0 {
-		s.spans[0].from = max(s.spans[0].from, before)
+	s.runs = s.runs[s.search(before):]
+	if len(s.runs) > 0 {
+		s.runs[0].from = max(s.runs[0].from, before)
 	}
 }
 
@@ -68,15 +68,15 @@ func (s *Seconds) Has(at reading.Second) bool { return s.Covers(at, at) }
 
 // Through returns the last second up to which it has all from one on. That is the second before if it lacks the first.
 func (s *Seconds) Through(from reading.Second) reading.Second {
-	if i := s.search(from); i < len(s.spans) && s.spans[i].from <= from {
-		return s.spans[i].through
+	if i := s.search(from); i < len(s.runs) && s.runs[i].from <= from {
+		return s.runs[i].through
 	}
 	return from - 1
 }
 
 // All yields its seconds, newest first. The set may change meanwhile.
 func (s *Seconds) All(yield func(reading.Second) bool) {
-	for _, r := range slices.Backward(slices.Clone(s.spans)) {
+	for _, r := range slices.Backward(slices.Clone(s.runs)) {
 		for at := r.through; at >= r.from; at-- {
 			if !yield(at) {
 				return
@@ -86,4 +86,4 @@ func (s *Seconds) All(yield func(reading.Second) bool) {
 }
 
 // Clone returns a copy.
-func (s *Seconds) Clone() Seconds { return Seconds{slices.Clone(s.spans)} }
+func (s *Seconds) Clone() Seconds { return Seconds{slices.Clone(s.runs)} }

@@ -107,7 +107,7 @@ type Router struct {
 	sheddingUntil time.Duration // the latest of any queue whose leader has asked for something to be shed
 	shedLive      shedSet
 	lotBudget     LotBudget
-	ebb           ebb
+	demandDrop    demandDrop
 }
 
 // New returns a router that holds no readings.
@@ -148,7 +148,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 	usualFrom := max(0, oldest, oldBefore.Millis())
 	takesAll := liveFrom == math.MaxInt64 && now.Mono >= r.sheddingUntil
 	if !takesAll {
-		r.ebb.note(readings, oldBefore)
+		r.demandDrop.note(readings, oldBefore)
 	}
 	shedBefore := r.Counts.NotAdmitted + r.Counts.NoRoom
 	var ahead [locatedAtOnce]located
@@ -178,7 +178,7 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 		case in.Time < 0 || in.Time < oldest && r.KnowsTime(now): // Otherwise the leader decides: a station in no group has no clock but its own.
 			req.statuses[i] = reading.Expired
 			r.refuse(now, in)
-		case in.Time >= liveFrom && !r.Quota.TakeLive(r.ebb.ease(shedding.Vehicles, at.second), in.Vehicle):
+		case in.Time >= liveFrom && !r.Quota.TakeLive(r.demandDrop.ease(shedding.Vehicles, at.second), in.Vehicle):
 			req.statuses[i] = reading.Shed
 			r.Counts.NotAdmitted++
 			r.countShedDelayed(ages, at.second, at.lane.block, at.record)

@@ -47,7 +47,7 @@ func (r *Router) sheds(now node.Now, own wire.Shedding, key batchKey, vehicle ui
 		return r.heldOf[delayedKind] >= maxHeldDelayed || r.held > MaxHeldPerGroup/2 && key.queue.held > MaxHeldPerGroup/2 ||
 			max(own.Delayed, leader.Delayed).Includes(vehicle)
 	case !old:
-		return leader.Vehicles > 0 && r.ebb.ease(leader.Vehicles, key.second).Includes(vehicle)
+		return leader.Vehicles > 0 && r.demandDrop.ease(leader.Vehicles, key.second).Includes(vehicle)
 	}
 	return r.heldOf[oldKind] >= maxHeldOld || !r.Quota.TakeOld(own.Old || leader.Old, urgent)
 }

@@ -28,7 +28,7 @@ const day = 24 * past.Hour
 
 // BinsAlone returns the seconds of which 0.9.0 copied bins with readings, but no archive. It had stood by then, so its own archive calls them empty.
 // Only its coordinators kept those spans, so a cluster that continues its folder must find them again. They are in its archive's first days.
-func BinsAlone(ctx context.Context, a *archive.Archive) (spans []view.Span, _ error) {
+func BinsAlone(ctx context.Context, a *archive.Archive) (spans []view.SecondRange, _ error) {
 	midnights, err := a.Days(ctx)
 	if err != nil {
 		return nil, err
@@ -57,7 +57,7 @@ func BinsAlone(ctx context.Context, a *archive.Archive) (spans []view.Span, _ er
 			case !adopted:
 				hasOwn = true
 			case b.Count > 0 && !found.Has(b.Start()):
-				found = found.With(view.Span{From: b.Start(), Through: b.Start() + reading.Second(b.Seconds) - 1}, true)
+				found = found.With(view.SecondRange{From: b.Start(), Through: b.Start() + reading.Second(b.Seconds) - 1}, true)
 			}
 		})
 		spans = append(spans, found.Spans...)

@@ -41,7 +41,7 @@ type seenBin struct {
 }
 
 // sharedWithGone returns the bins that may lack readings of a cluster whose folder cannot be compared. Comparable has the days of those that can.
-func sharedWithGone(ctx context.Context, h *history.History, comparable map[string][]reading.Second) (spans []view.Span, _ error) {
+func sharedWithGone(ctx context.Context, h *history.History, comparable map[string][]reading.Second) (spans []view.SecondRange, _ error) {
 	hours, err := hoursOfGone(ctx, h, comparable)
 	if err != nil {
 		return nil, err
@@ -55,11 +55,11 @@ func sharedWithGone(ctx context.Context, h *history.History, comparable map[stri
 		// The other's last bin may have begun in the hour before, and have been lost with it.
 		beside := slices.Concat(hours[past.HourOf(start)], hours[past.HourOf(start-b.length)])
 		if slices.ContainsFunc(b.sources, func(s source) bool { return slices.ContainsFunc(beside, func(other source) bool { return other != s }) }) {
-			spans = append(spans, view.Span{From: start, Through: start + b.length - 1})
+			spans = append(spans, view.SecondRange{From: start, Through: start + b.length - 1})
 		}
 		if isSwitch := before != nil && before.copied && !before.own; someGone && len(hours) == 0 && b.shared && !isSwitch {
 			end, err := lastEnd(ctx, h)
-			return append(spans, view.Span{From: start, Through: end - 1}), err
+			return append(spans, view.SecondRange{From: start, Through: end - 1}), err
 		}
 	}
 	return spans, nil

@@ -27,7 +27,7 @@ const (
 
 // SharedBins returns the seconds of the bins that may lack readings of a cluster from which 0.9.0 copied history, unless NoteCompared has been called.
 // The history's store must be as it is, without earlier folders.
-func SharedBins(ctx context.Context, h *history.History) (spans []view.Span, compared bool, _ error) {
+func SharedBins(ctx context.Context, h *history.History) (spans []view.SecondRange, compared bool, _ error) {
 	notes, err := h.Store.List(ctx, path.Join(h.Cluster, comparedFolder))
 	compared = slices.ContainsFunc(notes, func(e store.Entry) bool { return e.Name == comparedFile })
 	if compared || err != nil {
@@ -37,12 +37,12 @@ func SharedBins(ctx context.Context, h *history.History) (spans []view.Span, com
 	if isFailure(err) {
 		return nil, false, err
 	}
-	var bins []view.Span
+	var bins []view.SecondRange
 	comparable := map[string][]reading.Second{}
 	for _, folder := range slices.DeleteFunc(folders, func(e store.Entry) bool { return e.Name == h.Cluster }) {
 		other := &history.History{Store: h.Store, Cluster: folder.Name, Log: h.Log}
 		days, err := other.Days(ctx)
-		var more []view.Span
+		var more []view.SecondRange
 		if err == nil {
 			more, err = sharedWith(ctx, h, other, slices.Clone(days))
 		}
@@ -70,10 +70,10 @@ func NoteCompared(ctx context.Context, h *history.History) error {
 }
 
 // joined closes the gaps of under an hour, and then the shortest, until few enough spans are left.
-func joined(bins []view.Span) (spans []view.Span) {
-	slices.SortFunc(bins, func(a, b view.Span) int { return int(a.From - b.From) })
+func joined(bins []view.SecondRange) (spans []view.SecondRange) {
+	slices.SortFunc(bins, func(a, b view.SecondRange) int { return int(a.From - b.From) })
 	for gap := reading.Second(3600); spans == nil && len(bins) > 0 || len(spans) > mostSharedSpans; gap *= 2 {
-		spans = []view.Span{bins[0]}
+		spans = []view.SecondRange{bins[0]}
 		for _, b := range bins[1:] {
 			if last := &spans[len(spans)-1]; b.From-last.Through < gap {
 				last.Through = max(last.Through, b.Through)
@@ -103,7 +103,7 @@ func originsOn(ctx context.Context, h *history.History, midnight reading.Second)
 }
 
 // sharedWith reads the days that two folders have, from the last back to where the first was only a copy of the other.
-func sharedWith(ctx context.Context, h, other *history.History, days []reading.Second) ([]view.Span, error) {
+func sharedWith(ctx context.Context, h, other *history.History, days []reading.Second) ([]view.SecondRange, error) {
 	if len(days) == 0 {
 		return nil, nil
 	}
@@ -198,12 +198,12 @@ func (c *comparison) readOurs(ctx context.Context, midnight reading.Second) (onl
 }
 
 // shared returns nothing for a cluster that only began with the same history, such as one for trials.
-func (c *comparison) shared() (spans []view.Span) {
+func (c *comparison) shared() (spans []view.SecondRange) {
 	if c.firstCopied == 0 {
 		return nil
 	}
 	add := func(start reading.Second) {
-		spans = append(spans, view.Span{From: start, Through: start + c.length - 1})
+		spans = append(spans, view.SecondRange{From: start, Through: start + c.length - 1})
 	}
 	for start, b := range c.bins {
 		if b.theirs.count > 0 && b.ours != b.theirs && (b.hasReadings || !b.copied && (b.recorded || start > c.firstCopied)) {

@@ -51,10 +51,10 @@ func TestOnlyTheBinsThatLackAnotherClustersReadingsAreShared(t *testing.T) {
 			}
 			old, next := open("old", c.old), open("next", c.next)
 			open("trial", "cc99999")
-			var want []view.Span
+			var want []view.SecondRange
 			for i, char := range c.want {
 				if start := first + reading.Second(i*length); char == 'x' {
-					want = view.Masks{Spans: want}.With(view.Span{From: start, Through: start + length - 1}, true).Spans
+					want = view.Masks{Spans: want}.With(view.SecondRange{From: start, Through: start + length - 1}, true).Spans
 				}
 			}
 			if got, _, err := format8.SharedBins(t.Context(), next); !slices.Equal(got, want) || err != nil {
@@ -107,7 +107,7 @@ func TestWithoutTheOldFolderEveryBinThatMayLackItsReadingsIsShared(t *testing.T)
 				}
 				harness.Check(t, h.Write(t.Context(), []history.Bin{b}))
 				if i < len(c.want) && c.want[i] == 'x' {
-					want = want.With(view.Span{From: start, Through: start + length - 1}, true)
+					want = want.With(view.SecondRange{From: start, Through: start + length - 1}, true)
 				}
 			}
 			for _, hour := range c.hours {

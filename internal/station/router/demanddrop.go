@@ -3,20 +3,20 @@ package router
 import "github.com/gridline/gridline/internal/model/reading"
 
 const (
-	// An ebb follows so many seconds, from the oldest live one on, and compares each with so many before it.
-	ebbSeconds, ebbMemory = 4, 3
+	// A demandDrop follows dropSeconds seconds, from the oldest live one on, and compares each with the dropBaseline seconds before it.
+	dropSeconds, dropBaseline = 4, 3
 	// A second counts as calmer than those before it if they had this many times its readings.
-	leastEbb = 1.3
+	leastDrop = 1.3
 )
 
-// An ebb notices the end of a surge in the readings' own times.
+// A demandDrop notices the end of a surge in the readings' own times.
 //
 // The share that is shed is reckoned from past rounds, and a writer's reaches its routers later still. By itself it would go on
 // for a second or two after the surge, against readings for which there is room.
-type ebb struct {
-	tallies [2 * ebbSeconds]tally // by second, in a ring
+type demandDrop struct {
+	tallies [2 * dropSeconds]tally // by second, in a ring
 	first   reading.Second
-	by      [ebbSeconds]float64 // from first on: the factor by which the demand has fallen, or 1
+	by      [dropSeconds]float64 // from first on: the factor by which the demand has fallen, or 1
 }
 
 // A tally is of one second's readings.
@@ -30,7 +30,7 @@ func (t *tally) pace() float64 {
 	return float64(t.count) * max(1, 500*float64(t.count)/float64(t.millis+1))
 }
 
-func (e *ebb) of(second reading.Second) *tally {
+func (e *demandDrop) of(second reading.Second) *tally {
 	t := &e.tallies[uint64(second)%uint64(len(e.tallies))]
 	if t.second != second {
 		*t = tally{second: second}
@@ -39,10 +39,10 @@ func (e *ebb) of(second reading.Second) *tally {
 }
 
 // note takes in some readings that are about to be shed or taken.
-func (e *ebb) note(readings []reading.Reading, oldestLive reading.Second) {
-	var added [ebbSeconds]tally
+func (e *demandDrop) note(readings []reading.Reading, oldestLive reading.Second) {
+	var added [dropSeconds]tally
 	for i := range readings {
-		if since := uint64(readings[i].Time - oldestLive.Millis()); since < 1000*ebbSeconds {
+		if since := uint64(readings[i].Time - oldestLive.Millis()); since < 1000*dropSeconds {
 			added[since/1000].count++
 			added[since/1000].millis += int(since % 1000)
 		}
@@ -52,19 +52,19 @@ func (e *ebb) note(readings []reading.Reading, oldestLive reading.Second) {
 		second := oldestLive + reading.Second(i)
 		t, before := e.of(second), 0
 		t.count, t.millis = t.count+added[i].count, t.millis+added[i].millis
-		for back := range reading.Second(ebbMemory) {
+		for back := range reading.Second(dropBaseline) {
 			before = max(before, e.of(second-1-back).count)
 		}
 		e.by[i] = float64(before) / max(t.pace(), 1)
-		if e.by[i] < leastEbb {
+		if e.by[i] < leastDrop {
 			e.by[i] = 1
 		}
 	}
 }
 
 // ease returns the share of a second's vehicles to shed, so that as many readings are taken as with some share before the demand fell.
-func (e *ebb) ease(shed reading.Share, second reading.Second) reading.Share {
-	if i := uint64(second - e.first); i < ebbSeconds && e.by[i] > 1 {
+func (e *demandDrop) ease(shed reading.Share, second reading.Second) reading.Share {
+	if i := uint64(second - e.first); i < dropSeconds && e.by[i] > 1 {
 		return reading.Whole - reading.Share(min(float64(reading.Whole-shed)*e.by[i], float64(reading.Whole)))
 	}
 	return shed

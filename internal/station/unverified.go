@@ -8,9 +8,10 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A spare that was cut off lacks the digests that join its frames to the record. If the pair is then lost, only its own word proves them,
-// and its disk must not stay the only one that has them. So the members copy them on that word, and keep those digests apart, as hearsay.
-// The witness may have been stolen: its frames are dropped again if the recorded digests turn up and differ, or if it is banned.
+// A spare that was cut off lacks the digests that link its frames to the coordinators' record. If the pair is then lost, nothing can verify
+// those frames, yet the spare's disk must not stay their only copy. So the new members copy the frames on trust, and store their digests
+// separately, as unverified. The spare (a witness of the epoch) may have been stolen, so its frames are dropped again
+// if the recorded digests turn up and differ, or if the spare is banned.
 
 // bridge returns the end of a chain that has all of this station's digests of an epoch, and zeros in the gaps between them. Without a gap it is zero.
 // That chain only grows, so a link that the row has taken stays on it.
@@ -19,7 +20,7 @@ func (s *Station) bridge(id epoch.ID) epoch.Link {
 	if e == nil || e.First == 0 || !own.HasGap() {
 		return epoch.Link{}
 	}
-	bridged := s.chains.Hearsay(id, e.Seat(s.ID))
+	bridged := s.chains.Unverified(id, e.Seat(s.ID))
 	link := cmp.Or(bridged.Newest(), epoch.Link{Second: max(own.Oldest().Second, e.First-1, s.oldestWanted(e.Group)-1)})
 	for link.Second < min(own.Newest().Second, e.Ceilings.Long) {
 		digest, _ := own.At(link.Second + 1)
@@ -46,8 +47,8 @@ func claims(e *epoch.Epoch) (all []claim) {
 	return all
 }
 
-// wantedHearsay returns the links before which the station lacks the witnesses' digests. It needs none while its own chain is whole.
-func (s *Station) wantedHearsay(e *epoch.Epoch) (wanted []claim) {
+// wantedUnverified returns the links before which the station lacks the witnesses' digests. It needs none while its own chain is whole.
+func (s *Station) wantedUnverified(e *epoch.Epoch) (wanted []claim) {
 	own, from := s.chains.Of(e.ID), max(e.First, s.oldestWanted(e.Group))
 	if !e.Waits() || len(s.wanted(e)) == 0 {
 		return nil
@@ -56,7 +57,7 @@ func (s *Station) wantedHearsay(e *epoch.Epoch) (wanted []claim) {
 		if own.Back(c.link, from).Second < from {
 			continue
 		}
-		c.link = s.chains.Hearsay(e.ID, c.seat).Back(c.link, from)
+		c.link = s.chains.Unverified(e.ID, c.seat).Back(c.link, from)
 		if c.link.Second >= from {
 			wanted = append(wanted, c)
 		}
@@ -67,7 +68,7 @@ func (s *Station) wantedHearsay(e *epoch.Epoch) (wanted []claim) {
 // claimedDigest returns the digest that a witness has for a second.
 func (s *Station) claimedDigest(e *epoch.Epoch, second reading.Second) (epoch.Hash, bool) {
 	for _, c := range claims(e) {
-		if digest, ok := s.chains.Hearsay(e.ID, c.seat).Digest(c.link, second); ok && digest != (epoch.Hash{}) {
+		if digest, ok := s.chains.Unverified(e.ID, c.seat).Digest(c.link, second); ok && digest != (epoch.Hash{}) {
 			return digest, true
 		}
 	}
@@ -78,13 +79,13 @@ func (s *Station) claimedDigest(e *epoch.Epoch, second reading.Second) (epoch.Ha
 func (g *group) dropDisproved(e *epoch.Epoch) {
 	s := g.station
 	for seat, p := range e.Members {
-		hearsay := s.chains.Hearsay(e.ID, seat)
-		if hearsay.Newest().Second == 0 {
+		unverified := s.chains.Unverified(e.ID, seat)
+		if unverified.Newest().Second == 0 {
 			continue
 		}
 		own, banned := s.chains.Of(e.ID), s.view.Nodes[p.Station.Name()].Banned
 		unproved := own.Back(e.Record, e.First).Second
-		for second, claimed := range hearsay.All {
+		for second, claimed := range unverified.All {
 			if claimed == (epoch.Hash{}) {
 				continue
 			}

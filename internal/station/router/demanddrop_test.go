@@ -19,7 +19,7 @@ func TestSheddingEasesWithTheFirstBatchOfACalmSecondAndNotBefore(t *testing.T) {
 		"it ends":              {8000, 1, 0},
 		"times are in seconds": {30_000, 1000, shed},
 	} {
-		var e ebb
+		var e demandDrop
 		random := rand.New(rand.NewPCG(1, 2))
 		for second := first; second < first+6; second++ {
 			rate, want := 30_000, shed

@@ -136,7 +136,7 @@ func TestABanDropsNoFrameThatAWitnessHadFromItsWriter(t *testing.T) {
 	spare, second := c.nodes[2], c.first+5
 	c.loseThePairBesideACutOffSpare(func(func()) {})
 	spare.Do(func(node.Now) {
-		spare.chains.Hearsay(c.row(0).Epochs[1].ID, 0).Add(epoch.Link{Second: second - 1}, epoch.Hash{1})
+		spare.chains.Unverified(c.row(0).Epochs[1].ID, 0).Add(epoch.Link{Second: second - 1}, epoch.Hash{1})
 	})
 	for _, n := range c.nodes[3:] {
 		n.kill()
