@@ -34,7 +34,7 @@ type gatewayCommand struct {
 }
 
 type signInFlag struct {
-	SignIn string `type:"path" env:"GRIDLINE_SIGN_IN" placeholder:"FILE" help:"Describes the OpenID Connect provider through which staff sign in: see docs/sign-in.md. By default there are only tokens."`
+	SignIn string `type:"path" env:"GRIDLINE_SIGN_IN" placeholder:"FILE" help:"Describes the OpenID Connect provider through which staff sign in: see docs/security.md. By default there are only tokens."`
 }
 
 // provider returns nil if there is none.

@@ -25,7 +25,7 @@ type tokenCommand struct {
 type tokenCreateCommand struct {
 	Name    string         `arg:"" help:"Who or what the token is for."`
 	Rights  []string       `required:"" enum:"send,read,manage,administer,monitor" placeholder:"RIGHT" help:"Any of send, read, manage, administer and monitor."`
-	Limit   map[string]int `mapsep:"," placeholder:"NAME=N" help:"Limits other than the defaults, such as connections=5000. docs/security.md lists them."`
+	Limit   map[string]int `mapsep:"," placeholder:"NAME=N" help:"Limits other than the defaults, such as connections=5000. docs/reference/limits.md lists them."`
 	Expires expiry         `placeholder:"WHEN" help:"When it ends: after a span such as 90d or 12h, or at the start of a date such as 2027-12-31. By default never."`
 	zoneFlag
 	jsonFlag

@@ -1,4 +1,6 @@
-# Watches a Gridline cluster. docs/runbook.md says how to use it.
+# Watches a Gridline cluster. docs/runbook.md says how to use it. The rules assume one cluster for each Prometheus.
+# With TLS, write https in the URLs, add `scheme: https` to the job gridline-answers, and give each job and
+# each discovery entry a tls_config with the cluster's ca.pem as its ca_file.
 global:
   scrape_interval: 10s
   evaluation_interval: 10s

@@ -47,7 +47,7 @@ func Load(path string) (*Provider, error) {
 		err = json.Unmarshal(text, p, json.RejectUnknownMembers(true))
 	}
 	if wrong, ok := errors.AsType[*json.SemanticError](err); ok {
-		err = fmt.Errorf("%q is an unknown key, or its value is of the wrong type; docs/sign-in.md lists the keys", wrong.JSONPointer.LastToken())
+		err = fmt.Errorf("%q is an unknown key, or its value is of the wrong type; docs/reference/limits.md lists the keys", wrong.JSONPointer.LastToken())
 	} else if err == nil {
 		err = p.check()
 	}

@@ -6,6 +6,6 @@
 //
 //	go test ./internal/lab/formats -add
 //
-// writes those that are missing. docs/operations.md lists the formats and their versions.
+// writes those that are missing. docs/reference/limits.md lists the formats and their versions.
 // What only earlier releases wrote is in cmd/gridline/testdata/released, and beside its reader in upgrade/oldlog.
 package formats

@@ -11,7 +11,7 @@
 // that a revoked token loses its connections, and unauthenticated clients cannot use up a node's sockets.
 //
 // A limit on a rate slows a client down before it refuses anything, since a refusal that comes at
-// once only invites the next request. docs/security.md has the reasons for each limit.
+// once only invites the next request. docs/reference/limits.md lists the limits, and journal/security.md has their reasons.
 package access
 
 import (
