@@ -7,7 +7,7 @@ About 250 test functions went or were renamed. Each of these changes can hide a 
 
 - **CI loses no failure.** In a copy of the script with stand-ins for its 17 commands, each that failed alone failed the run, on 2 cores and on 32. Every package is in exactly one set.
 - **No long test has fewer seeds,** and only the quick set was cut. Four planted bugs went with the code that they broke, and one came.
-- **The deleted tests** are of saved views, the coordinators' witnesses, forced resumption, and the estimates of `observed`. Those of faults that are still in the [fault model](../docs/replication.md#the-fault-model) have successors.
+- **The deleted tests** are of saved views, the coordinators' witnesses, forced resumption, and the estimates of `observed`. Those of faults that are still in the [fault model](../docs/guarantees.md#the-fault-model) have successors.
   The review judged most of them by their names and their successors, and read only the doubtful ones in full.
 
 ## What did not

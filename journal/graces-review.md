@@ -1,7 +1,7 @@
 # A review of the later graces
 
 An independent review read the [stations' part in the later graces](delayed-readings.md), the changes to the pair since Raft went, the [upgrade](upgrading-from-raft.md) and the senders' [backlogs](backlogs.md).
-It looked for wrong answers, losses, hangs and growth inside the [fault model](../docs/replication.md#the-fault-model).
+It looked for wrong answers, losses, hangs and growth inside the [fault model](../docs/guarantees.md#the-fault-model).
 
 ## Found
 

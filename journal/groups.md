@@ -20,7 +20,7 @@ Both need a cell's home to change while the cluster runs.
 | **The old home gives up whole areas by a hand-over, and the new one logs that it takes them** | Chosen. |
 
 A hand-over already fixes a second before which the old epoch has everything, and from which it has nothing, whatever crashes. So the release needs no new agreement.
-The taker acts like a borrower: it logs an entry in each open second once it has heard. Its own next hand-over makes that permanent. [Replication](../docs/replication.md#moving-a-shard) has the steps.
+The taker acts like a borrower: it logs an entry in each open second once it has heard. Its own next hand-over makes that permanent. [Replication](../internal/model/ownership/homes.go) has the steps.
 
 The price is that a second can have no home, if the taker seals it before it hears. It is then empty and unobserved, like a second of a stopped group, and its readings were never called saved.
 Two things make that need a fault. A move begins only when both groups are saving and all views have it. And the old members tell the new ones directly, so a move that has begun ends without the coordinators.
@@ -32,7 +32,7 @@ So a running cluster that goes over to hubs saves little for `retention_s`, and 
 
 ## What the planner chooses
 
-[The guide](../docs/plan.md#groups) has the rules. A shard's rate is the least of three one-minute means, so a surge moves none, while a supplier that sends each minute's readings at once does.
+[regroup.go](../internal/coordinator/plan/regroup.go) has the rules. A shard's rate is the least of three one-minute means, so a surge moves none, while a supplier that sends each minute's readings at once does.
 The number of hubs changes only when it is wrong by a factor of 1.25 or 1.5. Each change of seats lowers one sum of squares, so the changes end.
 
 Links are not measured. An idle link's width shows only to a probe that fills it, and a wrong guess would put 16 shards behind one narrow link. So there are hubs only where the width is stated.

@@ -190,7 +190,7 @@ or had used `replace-group`, where they now wait for the group to go on by itsel
 | One is a test of Raft's code | That is gone. |
 
 Of 23 probes, 13 held, two of them with such changes. Two others failed on time while three ran at once beside the simulation, and held twice each alone. Five need `resume-coordinators` or the witnesses, and four ask that nodes start without all three coordinators.
-The last registers 300 areas of 10,000 vertices at once, and allows other answers to be 250 ms later. They were 270 to 390 ms later in four runs alone, and with 0.7.0 200 and 400. That is a [published limit](../docs/overload.md#an-expensive-query-hurts-only-itself).
+The last registers 300 areas of 10,000 vertices at once, and allows other answers to be 250 ms later. They were 270 to 390 ms later in four runs alone, and with 0.7.0 200 and 400. That is a [published limit](../docs/reference/limits.md#overload).
 
 ## The last check of 0.8.0
 

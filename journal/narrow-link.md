@@ -4,7 +4,7 @@ This design has been replaced by [send windows](send-windows.md).
 
 **Problem.** The [forms of delivery](delivery-forms.md) make frames 4 to 50 times smaller, but the planner used them only for a station that had been told its uplink.
 Nobody knows the width of a link that all stations share. When such a link was a little too narrow, mergers asked again for frames that were still in its queue, and 4.5% of windows were complete.
-The results are in [the plan](../docs/plan.md#a-narrow-link-to-the-centre).
+The results are in [the plan](runs-of-the-plan.md#a-narrow-link-to-the-centre).
 
 ## What to measure
 

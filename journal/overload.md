@@ -2,7 +2,7 @@
 
 The admission control described here has been replaced: see [admission.md](admission.md).
 
-The runs are the stadium on 48 small stations ([docs/plan.md](../docs/plan.md) has the commands and the final tables). The figures here are single
+The runs are the stadium on 48 small stations ([runs-of-the-plan.md](runs-of-the-plan.md) has the commands and the final tables). The figures here are single
 runs with seed 7, on a machine that was busy with other work, unless they are said to be otherwise.
 
 ## A bounded queue was not enough

@@ -31,7 +31,7 @@ One run each, on a 32-core machine that was busy with other work (load averages 
 Fractions turn a failing run into a passing one. Allowances gained 30 to 50 ms here, which single runs cannot tell from noise.
 Thinning saves at most the 12 bytes of delivery out of the 45, and costs CPU ([thinning.md](thinning.md)). So it is allowed only where a
 limited uplink would take over 100 ms to deliver a sealed second, never for lack of CPU, and never under a query that wants exact answers.
-[docs/plan.md](../docs/plan.md) has later runs, with limited CPUs too.
+[runs-of-the-plan.md](runs-of-the-plan.md) has later runs, with limited CPUs too.
 
 ## Wrong guesses
 

@@ -1,6 +1,6 @@
 # Runs of the plan
 
-The measurements behind [the plan's guide](../docs/plan.md). In all of them each station had a group of its own.
+The measurements behind [the planner](../docs/architecture.md#the-planner). In all of them each station had a group of its own.
 
 ## A narrow link to the centre
 

@@ -148,7 +148,7 @@ We start with 24 stations, to find faults cheaply, and then take 12, 30 and 60 f
 
 The first cluster left one more: the centre's clocks seemed to be 80 ms ahead of the stations', where the link explains 20. How much of the p99 is clocks? So the second measures them, and runs its largest size before and after setting them.
 
-[docs/deployment.md](../docs/deployment.md#a-machine-for-each-station) has the second cluster's figures, which are of 5be16002. Both clusters together took 14 core-hours.
+[docs/deployment.md](../docs/scale.md) has the second cluster's figures, which are of 5be16002. Both clusters together took 14 core-hours.
 
 **The first p99 measured the clocks.** With 24 stations it was 660 ms, and the median 639, and we first took that for the price of the round trips. But the machines' clocks were up to 100 ms apart, and the subscriber's error goes
 straight into the figure, either way. With the clocks set, the median is 55 ms over the grace at every size: 20 for the pair, 20 to the centre, and the rest for the work. The slowest of 60 pairs adds about 5 ms to that of 12.
@@ -178,7 +178,7 @@ Two more need a smaller cluster of larger machines, since 32 cores [did not hold
 
 ### The answers
 
-[docs/deployment.md](../docs/deployment.md#what-was-measured) has the figures, and [measurements/machines](measurements/machines) every report. Five clusters took 463 core-hours.
+[docs/deployment.md](../docs/scale.md) has the figures, and [measurements/machines](measurements/machines) every report. Five clusters took 463 core-hours.
 
 | machines, with the senders' | commit | runs |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **Problem.** Mergers [guessed at the link from delay](narrow-link.md): they probed its width, estimated its queue, adapted a rate for fetches, and did without the eastern groups.
 Everything else that makes a frame late looked like a narrow link, so a machine that was short of CPU packed its frames and lost groups. A merger took over its partner's delays, so one slow link
-hurt both. Nothing bounded the queue: 6 M readings a second on 12 Mbit/s lost a fifth of all windows in two runs of three. The design and its results are in [the plan](../docs/plan.md#a-narrow-link-to-the-centre).
+hurt both. Nothing bounded the queue: 6 M readings a second on 12 Mbit/s lost a fifth of all windows in two runs of three. The design and its results are in [the plan](runs-of-the-plan.md#a-narrow-link-to-the-centre).
 
 ## What the window counts
 
@@ -115,7 +115,7 @@ Sending the first orders from only one merger of a pair was tried and left out. 
 
 ## The final runs
 
-[The plan](../docs/plan.md#a-narrow-link-to-the-centre) has the table for 4a04d78, and [backhaul.jsonl](measurements/backhaul.jsonl) has excerpts of its 32 reports. None of 98,308 checked answers was wrong.
+[The plan](runs-of-the-plan.md#a-narrow-link-to-the-centre) has the table for 4a04d78, and [backhaul.jsonl](measurements/backhaul.jsonl) has excerpts of its 32 reports. None of 98,308 checked answers was wrong.
 
 | aim | result |
 |---|---|

@@ -1,7 +1,7 @@
 # A review of the work on speed
 
 **Problem.** Some 25,000 lines were written quickly after 70d65cd7, most of them for speed: sorted dictionaries, the query log, steps, the poller.
-An independent review read them for wrong answers, lost data, hangs and crashes within the [fault model](../docs/replication.md#the-fault-model).
+An independent review read them for wrong answers, lost data, hangs and crashes within the [fault model](../docs/guarantees.md#the-fault-model).
 
 **Result.** It found no wrong answer and no lost data. It found three ways in which a stolen station could stop more than its own groups. Each has a test that failed first.
 

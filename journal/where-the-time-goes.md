@@ -29,7 +29,7 @@ Each of 400 groups needs a sync, two wake-ups and four messages, which is under 
 By the same unit costs, the stations of `feeds` need 1.4 cores for the messages, wake-ups and syncs that they make now.
 
 **Why the last were last.** They had less work, not more. The tenth of the stations that sealed last delivered half as many bytes as the others, and ran a tenth to a quarter less, but were queued for a core 10 to 20% longer.
-All 400 seal at one moment, and the busy ones [have the higher priority](../docs/overload.md). No fault was injected. The long tail, from 90% of the stations to the last, is under 1 ms in `city` and 3 ms in `feeds`.
+All 400 seal at one moment, and the busy ones [have the higher priority](../internal/platform/process/weight_linux.go). No fault was injected. The long tail, from 90% of the stations to the last, is under 1 ms in `city` and 3 ms in `feeds`.
 
 **What follows.**
 

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Lists the runs of docs/plan.md, for run.sh.
+# Lists the runs of journal/runs-of-the-plan.md, for run.sh.
 #
 #   list.sh CORES [SPILL]
 #
 # CORES is the quota. It depends on the processor: take about as much as the busiest station's cores in
-# a run with "--station-cores 1 --plan off", which is 0.1 for docs/plan.md. SPILL is a build of the commit "Try spill owners: a station lends on its own word".
+# a run with "--station-cores 1 --plan off", which is 0.1 for journal/runs-of-the-plan.md. SPILL is a build of the commit "Try spill owners: a station lends on its own word".
 cores=$1 spill=${2:-}
 thrice() { for _ in 1 2 3; do echo "$@"; done; }
 for limit in "cpu --station-cores $cores" "64 --station-mbit 64" "40 --station-mbit 40"; do

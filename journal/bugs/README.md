@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug: how it showed, what caused it, the fix and its cost, and the test that shows it. Most were found by independent tests of 0.3.0 and 0.8.0, and some by reviews of the fixes.
-Those that are not marked are fixed. The others are among the [known issues](../../README.md#known-issues) or the [limits](../../docs/known-issues.md).
+Those that are not marked are fixed. The others are among the [known issues](../../docs/known-issues.md).
 
 ## Lost data
 

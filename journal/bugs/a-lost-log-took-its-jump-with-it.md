@@ -20,4 +20,4 @@ It also missed [three other forms](old-copies-beside-nodes-that-knew-better.md).
 **Test.** `TestSilentMergersShowOldCopiesOfWhichOnlyOneMemberIsLeft`, `TestNothingIsVoidIfALostLogWasSeenToItsEnd` and `TestNothingIsVoidIfALostLogWasSeenOnlyByItsWitnesses` in internal/lab/sim.
 `TestSilentMergersShowOldCopiesWhoseLogIsLostBeforeTheCoordinatorsReturn` there was expected to fail.
 
-**Now a limit.** Nodes now wait for a coordinator, and a close from disks asks the record and the mergers. Unmarked old copies of which none of those knows better are outside the [fault model](../../docs/replication.md#the-fault-model). [What became of the earlier tests](../ported-tests.md).
+**Now a limit.** Nodes now wait for a coordinator, and a close from disks asks the record and the mergers. Unmarked old copies of which none of those knows better are outside the [fault model](../../docs/guarantees.md#the-fault-model). [What became of the earlier tests](../ported-tests.md).

@@ -48,7 +48,7 @@ Heartbeats have two more optional fields, and rows one.
 `TestNoAnswerLacksReadingsWhileOnlyWitnessesShowThatAllClocksAreBehindALog` and `TestTheSecondsOfALogThatClocksEndedTooEarlyAreIncompleteOnceItIsHeard`, in internal/lab/sim; `TestWhatAStolenMemberOnceSaidOfItsSealsDoesNotPutOffTheNextLog` and the others in internal/coordinator/seals_test.go. `TestNoAnswerLacksReadingsWhileNothingShowsThatAllClocksAreBehindALog` was expected to fail.
 So is `TestAStolenMemberCannotMakeTheSecondsOfASuccessorIncomplete` in internal/coordinator.
 
-**Now a limit.** An epoch begins past the marks of the last, and no report makes seconds void. Several wrong clocks beside both a bad disk and an absent member are outside the [fault model](../../docs/replication.md#the-fault-model). [What became of the earlier tests](../ported-tests.md).
+**Now a limit.** An epoch begins past the marks of the last, and no report makes seconds void. Several wrong clocks beside both a bad disk and an absent member are outside the [fault model](../../docs/guarantees.md#the-fault-model). [What became of the earlier tests](../ported-tests.md).
 
 A change to the stations' rounds later made `TestNoAnswerIsWrongWhenALogIsLostWhileClocksAreBehind` fail. It had passed by its seeds: 3 of 30 failed before that change too. A new leader counted the time from a stored record, which can be 13 s old.
 It now also goes by when the ceilings were last set, which is every 3 s.

@@ -14,4 +14,4 @@ No status is left. The members cannot tell the two runs apart. In the real power
 
 **Test.** `TestOldCopiesCallNoSavedReadingLateWhileAGrantorIsPausedForLong` in internal/lab/sim was expected to fail.
 
-**Now a limit.** Nodes now wait for a coordinator, and a close from disks asks the record and the mergers. Unmarked old copies of which none of those knows better are outside the [fault model](../../docs/replication.md#the-fault-model). [What became of the earlier tests](../ported-tests.md).
+**Now a limit.** Nodes now wait for a coordinator, and a close from disks asks the record and the mergers. Unmarked old copies of which none of those knows better are outside the [fault model](../../docs/guarantees.md#the-fault-model). [What became of the earlier tests](../ported-tests.md).

@@ -1,6 +1,6 @@
 # Clocks that were behind went unnoticed if the mergers had restarted
 
-Fixed. Wrong answer, outside the [fault model](../../docs/replication.md#the-fault-model).
+Fixed. Wrong answer, outside the [fault model](../../docs/guarantees.md#the-fault-model).
 
 **How it showed.** An independent check restored two simulated scenarios that Raft had passed, and that [the port](../ported-tests.md) had dropped. A group saves for 40 s without the coordinators.
 Then two members are cut off and the third is emptied, all other clocks step back by 15 or 30 s, and the mergers restart. Seconds that the cut-off members had sealed were sealed again. A tester later showed it on real processes, where 15 s of answers lacked saved readings, and that each kind of disk below now prevents it.

@@ -84,7 +84,7 @@ Eight stations and 5,000 readings a second shared three cores with another clust
 | 640 of 10 to 600 s, before the second change had its last form: the slowest | 2.8 to 4.6 s | 2.6 to 3.4 s |
 | CPU | 8.8 to 10.0 s | 8.1 to 9.1 s |
 
-So on those cores a burst is still late. That is a [limit](../../docs/overload.md), and it was not measured with cores to spare. These were not kept:
+So on those cores a burst is still late. That is a [limit](../../docs/known-issues.md#load), and it was not measured with cores to spare. These were not kept:
 
 - Two fetches for every past second. A lone query then fetched more plain frames of lent cells. A merger that restarted with its memory full suspended a query, in 12 of 12 runs of a test; why was not traced.
 - Moving the overlapping queries into the scan for good. The 20 took 1.2 to 3.2 s, but in the tests they read the past over twice.

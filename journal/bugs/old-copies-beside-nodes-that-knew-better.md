@@ -33,7 +33,7 @@ Nothing is left to try.
 
 **Test.** `TestAMergerShowsThatAGroupsDisksAreOldCopies`, `TestGrantorsShowThatAGroupsDisksAreOldCopies`, `TestMembersThatAMergerHasShownToBeOldCopiesRememberThat`, `TestAMergerThatIsPausedWhileOldCopiesStartStillShowsWhatTheyAre`, `TestGrantorsThatAreCutOffWhileOldCopiesStartShowWhatTheyAreLater`, `TestALossThatAMergerHasShownLateOutlastsAPowerCut`, `TestAPausedMergerShowsOldCopiesThatLackNoSeal`, `TestMergersThatAreSilentForOverAnHourStillShowOldCopies`, `TestMergersThatAreSilentUntilTheLogIsReplacedStillShowOldCopies`, `TestMergersThatAreSilentUntilTheLogIsLostStillShowOldCopies` and `TestOldCopiesCallNoSavedReadingLateWhileTheMergersArePaused` in internal/lab/sim. `TestNoMergerAnswersFromOldCopiesWhileAnotherKnowsBetter`, `TestSilentMergersShowOldCopiesWhoseMembersAreReplacedBeforeTheyReport`, `TestSilentMergersShowOldCopiesOfALostLogThatTheyLastSawJustAfterItsRecord` and `TestAllSecondsAreVoidSinceCopiesThatAreOlderThanTheRecordOfALostLog` were expected to fail.
 
-**Now a limit.** Nodes now wait for a coordinator, and a close from disks asks the record and the mergers. Unmarked old copies of which none of those knows better are outside the [fault model](../../docs/replication.md#the-fault-model). [What became of the earlier tests](../ported-tests.md).
+**Now a limit.** Nodes now wait for a coordinator, and a close from disks asks the record and the mergers. Unmarked old copies of which none of those knows better are outside the [fault model](../../docs/guarantees.md#the-fault-model). [What became of the earlier tests](../ported-tests.md).
 
 **Open again.** A close waits for a silent merger only until it is replaced. If that one alone knew better, saved readings are answered `empty`. `TestMergersThatWereSilentUntilTheyWereGivenUpStillShowOldCopies` in internal/lab/sim showed that.
 We tried waiting until the merger replies or is forgotten, and that test passed. But a plain power cut beside a dead merger then leaves its last seconds in doubt until an operator acts, and loses them after the retention.

@@ -14,4 +14,4 @@ Two things narrow it. The seconds in which two members restarted are now marked 
 
 **Test.** `TestASnapshotThatIsNotMarkedAsRestoredGivesNoWrongAnswer` in internal/lab/sim was expected to fail. `TestASnapshotThatIsMarkedAsRestoredGivesNoWrongAnswer` and `TestEvenTheShortestRestartOfAWholeGroupIsNotFullyObserved` there pass.
 
-**Now a limit.** It is outside the [fault model](../../docs/replication.md#the-fault-model). [What became of the earlier tests](../ported-tests.md).
+**Now a limit.** It is outside the [fault model](../../docs/guarantees.md#the-fault-model). [What became of the earlier tests](../ported-tests.md).
