@@ -2,9 +2,10 @@ package client
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"testing"
 	"time"
+
+	"github.com/gridline/gridline/internal/lab/mockserver"
 )
 
 // A station reads a busy stream once in each commit_ms, so a ping can take that and a round trip, however wide the uplink is.
@@ -15,7 +16,7 @@ func TestAWaitForAStationsRoundIsNotTakenForANarrowUplink(t *testing.T) {
 		"with slow rounds": {0, time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			station := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			station := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				time.Sleep(c.roundTrip)
 				w.WriteHeader(http.StatusSwitchingProtocols)
 				if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strconv"
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 )
 
 // scriptedGateway gives some replies in turn, each a status and a body, and notes the calls.
@@ -19,7 +19,7 @@ func scriptedGateway(t *testing.T, calls chan<- string, replies ...string) strin
 	for _, reply := range replies {
 		next <- reply
 	}
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		calls <- r.Method + " " + r.URL.Path
 		reply := <-next
 		status, _ := strconv.Atoi(reply[:3])

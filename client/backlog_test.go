@@ -1,12 +1,12 @@
 package client_test
 
 import (
-	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 )
@@ -93,7 +93,7 @@ func TestABacklogGoesByHowNearEachReadingIsToEitherEndOfLateS(t *testing.T) {
 }
 
 func TestASenderThatHoldsTooMuchGivesUpTheOldest(t *testing.T) {
-	dead := httptest.NewServer(nil)
+	dead := mockserver.Start(nil)
 	dead.Close()
 	sender := startSender(t, client.SendOptions{MaxHeld: 25}, dead.URL)
 	givenUp := make(chan int, 4)

@@ -2,16 +2,16 @@ package client
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 )
 
 func TestAnImportWaitsForAGatewayThatIsBusy(t *testing.T) {
 	var calls atomic.Int32
-	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	gateway := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		if calls.Add(1) == 1 {
 			w.WriteHeader(http.StatusTooManyRequests)
 		}

@@ -3,8 +3,9 @@ package client
 import (
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"testing"
+
+	"github.com/gridline/gridline/internal/lab/mockserver"
 )
 
 func TestAProxysNotFoundIsNotTheClusters(t *testing.T) {
@@ -26,7 +27,7 @@ func TestAProxysNotFoundIsNotTheClusters(t *testing.T) {
 }
 
 func TestAProxysPageConfirmsNoRemoval(t *testing.T) {
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "<html>Back soon</html>") }))
+	proxy := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "<html>Back soon</html>") }))
 	defer proxy.Close()
 	c, err := New(Options{API: []string{proxy.URL}})
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -44,7 +45,7 @@ func startStation(t *testing.T, status func(client.Reading) client.ReadingStatus
 	}, s)
 	senders.Writers = func() api.Writers { return s.writers }
 	senders.Mount(mux)
-	s.server = httptest.NewServer(mux)
+	s.server = mockserver.Start(mux)
 	t.Cleanup(s.server.Close)
 	s.url = s.server.URL
 	return s
@@ -82,7 +83,7 @@ func startSender(t *testing.T, o client.SendOptions, stations ...string) *client
 }
 
 func TestASenderResendsOnlyWhatIsUnknownPastDeadAndSilentStations(t *testing.T) {
-	dead := httptest.NewServer(nil)
+	dead := mockserver.Start(nil)
 	dead.Close()
 	half := startStation(t, func(r client.Reading) client.ReadingStatus {
 		return []client.ReadingStatus{client.Late, client.Unknown}[r.Vehicle%2]
@@ -285,7 +286,7 @@ func TestABacklogDoesNotHoldUpLiveReadings(t *testing.T) {
 }
 
 func TestASenderOutlastsAStationThatDoesNotKnowItsToken(t *testing.T) {
-	stale := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) }))
+	stale := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) }))
 	defer stale.Close()
 	// The first two are dialled together, so the third is reached only after a refusal.
 	sender := startSender(t, client.SendOptions{Token: stationToken}, stale.URL, stale.URL, startStation(t, always(client.Saved)).url)

@@ -4,19 +4,19 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 )
 
 func TestAGatewayThatDoesNotKnowTheTokenIsPassedOver(t *testing.T) {
-	stale := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) }))
+	stale := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) }))
 	defer stale.Close()
 	// It ends each stream after one answer, and refuses the token after two.
 	var streams atomic.Int64
-	current := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	current := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		if n := streams.Add(1); n > 2 {
 			w.WriteHeader(http.StatusUnauthorized)
 		} else {
@@ -44,7 +44,7 @@ func TestAGatewayThatDoesNotKnowTheTokenIsPassedOver(t *testing.T) {
 
 func TestASubscriptionOutlastsItsTokensLimitsAndAProxy(t *testing.T) {
 	var requests atomic.Int64
-	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	gateway := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var asked api.WatchRequest
 		json.NewDecoder(r.Body).Decode(&asked)
 		if n := requests.Add(1); n == 2 || n == 3 {

@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -11,12 +10,13 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/limits"
 )
 
 func TestWaitingForADrainEndsInAnErrorIfTheStationStaysSilent(t *testing.T) {
 	silent := api.NodeStatus{Name: "station-1", Role: "station", Draining: true, SilentMS: 2 * drainSilence.Milliseconds()}
-	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	gateway := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		json.NewEncoder(w).Encode(api.ClusterStatus{Leader: "coordinator-0", Nodes: []api.NodeStatus{silent}})
 	}))
 	defer gateway.Close()
@@ -34,7 +34,7 @@ func TestForgettingOutlastsAChangeOfLeader(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
 	silent, changed, forgotten := time.Minute, false, false
-	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	gateway := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		mu.Lock()
 		defer mu.Unlock()
 		if r.Method == http.MethodDelete && !changed {

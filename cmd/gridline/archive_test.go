@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,6 +18,7 @@ import (
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/station/framestore"
@@ -146,7 +146,7 @@ func TestTheArchiveInABucketOutlastsKillsAndALongOutage(t *testing.T) {
 	harness.Check(t, buckets.CreateBucket("traffic"))
 	var failing atomic.Bool
 	s3 := gofakes3.New(buckets).Server()
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if failing.Load() {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		} else {

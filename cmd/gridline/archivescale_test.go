@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
 	"runtime"
@@ -27,6 +26,7 @@ import (
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
@@ -172,7 +172,7 @@ func BenchmarkArchiveReads(b *testing.B) {
 		buckets := s3mem.New()
 		must(0, buckets.CreateBucket("traffic"))
 		s3 := gofakes3.New(buckets).Server()
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		server := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if requests.Add(1); slow.Load() {
 				time.Sleep(*archiveBucket)
 			}

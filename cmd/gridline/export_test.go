@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,6 +19,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/export"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 )
 
 // windowEnds reads an exported file as another program would. It returns nothing if the file is unreadable.
@@ -102,7 +102,7 @@ func TestAnExportOutlivesAKillAndIsNeverOverwrittenUnasked(t *testing.T) {
 func TestAResumedExportStartsAQueryWithoutRowsWhereItsWindowsWereDue(t *testing.T) {
 	const beganMS = 1_800_000_000_000
 	var asked atomic.Pointer[api.WatchRequest]
-	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	gateway := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		request := new(api.WatchRequest)
 		json.NewDecoder(r.Body).Decode(request)
 		asked.Store(request)
@@ -123,7 +123,7 @@ func TestAResumedExportStartsAQueryWithoutRowsWhereItsWindowsWereDue(t *testing.
 }
 
 func TestAnExportIsResumedThoughOneOfItsQueriesIsDeleted(t *testing.T) {
-	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	gateway := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var asked api.WatchRequest
 		if json.NewDecoder(r.Body).Decode(&asked); asked.LastEventID == "" && strings.Join(asked.Queries, "") != "kept" {
 			w.WriteHeader(http.StatusNotFound)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"strings"
 	"testing"
@@ -17,6 +16,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/gtfs"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 )
 
 func TestTheGTFSBridgePresentsItsTokenToANamedStationAndStopsIfItIsRefused(t *testing.T) {
@@ -28,9 +28,9 @@ func TestTheGTFSBridgePresentsItsTokenToANamedStationAndStopsIfItIsRefused(t *te
 		}}},
 	})
 	check(t, err)
-	agency := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(feed) }))
+	agency := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(feed) }))
 	defer agency.Close()
-	station := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	station := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if got := r.Header.Get("Authorization"); got != "Bearer revoked" {
 			t.Errorf("the station was given %q", got)
 		}
@@ -76,7 +76,7 @@ func TestTheNameOfAFeedsLeaseDoesNotShowItsPath(t *testing.T) {
 
 func TestTheGTFSBridgeWithoutAUnitFailsAndNeedsNoCluster(t *testing.T) {
 	feed := must(proto.Marshal(&realtime.FeedMessage{Header: &realtime.FeedHeader{GtfsRealtimeVersion: new("2.0")}}))
-	agency := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(feed) }))
+	agency := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(feed) }))
 	defer agency.Close()
 	command := gtfsCommand{Feed: must(url.Parse(agency.URL)), Polls: 1, Cluster: flags.Cluster{Dir: t.TempDir()}}
 	if err := command.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "--speed-unit") {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,6 +24,7 @@ import (
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -66,7 +66,7 @@ func TestTheCommandTellsAChangeFromScatter(t *testing.T) {
 		}
 		return 10
 	}
-	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	gateway := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var asked api.HistoryRequest
 		var answers []api.Answer
 		json.NewDecoder(r.Body).Decode(&asked)
@@ -207,7 +207,7 @@ func TestTheHistoryCommandWorksOnABucket(t *testing.T) {
 	long.Waits(t, "it waits for a bin")
 	buckets := s3mem.New()
 	check(t, buckets.CreateBucket("traffic"))
-	server := httptest.NewServer(gofakes3.New(buckets).Server())
+	server := mockserver.Start(gofakes3.New(buckets).Server())
 	t.Cleanup(server.Close)
 	for name, value := range map[string]string{"ENDPOINT_URL_S3": server.URL, "REGION": "here", "ACCESS_KEY_ID": "id", "SECRET_ACCESS_KEY": "secret"} {
 		t.Setenv("AWS_"+name, value)

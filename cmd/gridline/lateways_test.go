@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -22,6 +21,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -34,7 +34,7 @@ type agency struct {
 func startAgency(g *lateTest, behind time.Duration) *agency {
 	a, at := new(agency), g.Target.City.Stations[1]
 	lon, lat := float32(at.Lon), float32(at.Lat)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	server := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		now := time.Now()
 		feed := &realtime.FeedMessage{Header: &realtime.FeedHeader{Timestamp: new(uint64(now.Unix()))}}
 		for taken := now.Add(-behind).Truncate(time.Second); len(feed.Entity) < 10 && !a.closed.Load(); {

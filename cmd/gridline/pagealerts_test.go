@@ -3,12 +3,12 @@ package main
 import (
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 )
 
 func TestThePageNamesThePlacesAtWhichARuleWithASelectorFires(t *testing.T) {
@@ -45,7 +45,7 @@ func TestThePageOffersTheMeanByTimeForSlowTrafficOnAPlaceThatIsWeighedByDistance
 func TestAnAlertFromThePageCallsItsWebhookAndItsFormMisleadsNobody(t *testing.T) {
 	t.Parallel()
 	var called atomic.Bool
-	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	hook := mockserver.Start(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if body, _ := io.ReadAll(r.Body); strings.Contains(string(body), "place-slow") && strings.Contains(string(body), `"firing"`) && !strings.Contains(string(body), "NoData") {
 			called.Store(true)
 		}

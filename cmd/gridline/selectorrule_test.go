@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -14,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -23,7 +23,7 @@ func TestARuleWithASelectorOutlastsEachGatewayAndTheLeader(t *testing.T) {
 	var mu sync.Mutex
 	ids := map[string]map[string]bool{"firing": {}, "resolved": {}}
 	queries := map[string]string{} // the last status of each
-	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	hook := mockserver.Start(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var list []alert.Notification
 		json.NewDecoder(r.Body).Decode(&list)
 		mu.Lock()

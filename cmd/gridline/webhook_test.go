@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/view"
@@ -25,7 +25,7 @@ func TestAPlainWebhookIsCalledOnceAndOutlastsTheGatewayThatCallsIt(t *testing.T)
 	var mu sync.Mutex
 	taken := map[string]int{}
 	refused, down := 0, false
-	hook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	hook := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var list []alert.Notification
 		json.NewDecoder(r.Body).Decode(&list)
 		mu.Lock()

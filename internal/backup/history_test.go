@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,13 +11,14 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 )
 
 // backUpAndRestore uses a cluster that has one mask, one ban until it is backed up, and no queries. The continuation must be given that mask.
 func backUpAndRestore(t *testing.T, folders ...api.EarlierFolder) Result {
 	masks := []api.Mask{{Group: 3, Span: api.Span{FromMS: 5000, ToMS: 9000}}}
 	var backedUp atomic.Bool
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var reply any = struct{}{}
 		switch r.URL.Path {
 		case "/v1/status":
@@ -72,7 +72,7 @@ func TestANewClusterTakesOverTheBans(t *testing.T) {
 func TestItsOwnClusterGetsTheMasksThatItLacksAndIsToldOfTheBans(t *testing.T) {
 	kept, lost := api.Mask{Group: 3, Span: api.Span{FromMS: 5000, ToMS: 9000}}, api.Mask{Group: 4, Span: api.Span{FromMS: 5000, ToMS: 9000}}
 	changes := make(chan string, 10)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodGet {
 			changes <- r.URL.Path
 		}

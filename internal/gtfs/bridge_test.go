@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"net/http"
-	"net/http/httptest"
 	"runtime"
 	"slices"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	realtime "github.com/MobilityData/gtfs-realtime-bindings/golang/gtfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -48,7 +48,7 @@ type harness struct {
 
 func newHarness(t *testing.T) *harness {
 	r := &harness{feeds: make(chan []byte, 1)}
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+	server := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		var feed []byte
 		select {
 		case feed = <-r.feeds:
@@ -213,7 +213,7 @@ func TestNoSpeedIsDerivedForAVehicleThatCannotBeFollowed(t *testing.T) {
 func TestAFeedOfEmptyEntitiesTakesLittleMemory(t *testing.T) {
 	const entities = 1 << 20
 	feed := append(feedOf(bus("a", noon, 53, ten)), strings.Repeat("\x12\x00", entities)...)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(feed) }))
+	server := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(feed) }))
 	defer server.Close()
 	r := newHarness(t)
 	r.URL = server.URL

@@ -4,14 +4,15 @@ import (
 	"compress/gzip"
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/gridline/gridline/internal/lab/mockserver"
 )
 
 func serve(t *testing.T, handle http.HandlerFunc) string {
-	server := httptest.NewServer(handle)
+	server := mockserver.Start(handle)
 	t.Cleanup(server.Close)
 	return server.URL
 }
@@ -62,7 +63,7 @@ func TestAFeedThatHasADateIsFetchedOnlyWhenThatChanges(t *testing.T) {
 }
 
 func TestAUsersAcceptEncodingDoesNotKeepTheFeedPacked(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if got := r.Header.Get("Accept-Encoding"); got != "gzip" {
 			t.Errorf("the bridge accepts %q", got)
 		}

@@ -3,7 +3,6 @@ package history
 import (
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"reflect"
 	"slices"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 )
@@ -187,7 +187,7 @@ func TestABucketIsAskedLittle(t *testing.T) {
 	buckets := s3mem.New()
 	var requests atomic.Int64
 	fake := gofakes3.New(buckets).Server()
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { requests.Add(1); fake.ServeHTTP(w, r) }))
+	server := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { requests.Add(1); fake.ServeHTTP(w, r) }))
 	defer server.Close()
 	for name, value := range map[string]string{"ENDPOINT_URL_S3": server.URL, "REGION": "here", "ACCESS_KEY_ID": "id", "SECRET_ACCESS_KEY": "secret"} {
 		t.Setenv("AWS_"+name, value)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -65,7 +65,7 @@ func (station *busyStation) handler() http.Handler {
 
 // stationsWith returns those of a city in which only the given station can be reached.
 func stationsWith(t *testing.T, station *busyStation) *Stations {
-	server := httptest.NewServer(station.handler())
+	server := mockserver.Start(station.handler())
 	t.Cleanup(server.Close)
 	c, err := city.Parse([]byte(`{"bbox": [0, 0, 0.01, 0.01], "grace_ms": 60000, "resend_horizon_s": 120,
 		"stations": [{"id": 0, "lon": 0, "lat": 0}, {"id": 1, "lon": 0.01, "lat": 0}, {"id": 2, "lon": 0, "lat": 0.01}]}`))
@@ -123,7 +123,7 @@ func TestAShedReadingIsSentAgainWhileItCanStillCount(t *testing.T) {
 
 func TestReadingsGoToAStationsNewAddress(t *testing.T) {
 	station := &busyStation{seen: map[uint64]bool{0: true}}
-	s, moved := stationsWith(t, &busyStation{seen: map[uint64]bool{}, eastIsDown: true}), httptest.NewServer(station.handler())
+	s, moved := stationsWith(t, &busyStation{seen: map[uint64]bool{}, eastIsDown: true}), mockserver.Start(station.handler())
 	t.Cleanup(moved.Close)
 	s.follow(api.City{Stations: []api.CityStation{{ID: 0}, {ID: 1, URL: moved.URL}, {ID: 2}}})
 	r := reading.Reading{Time: time.Now().UnixMilli()}

@@ -2,15 +2,15 @@ package load
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"testing"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/model/lease"
 )
 
 func TestNothingIsRenewedWhileOnlyPlainRequestsPass(t *testing.T) {
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	proxy := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == lease.Path {
 			w.WriteHeader(http.StatusNoContent)
 		} else {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/model/city"
@@ -32,7 +33,7 @@ type fake struct {
 }
 
 func (f *fake) station(t *testing.T, station int) *httptest.Server {
-	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	s := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		conn, _, _ := http.NewResponseController(w).Hijack()
 		defer conn.Close()
 		conn.Write([]byte("HTTP/1.1 101 Switching Protocols\r\n\r\n"))

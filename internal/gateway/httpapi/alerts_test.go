@@ -3,13 +3,13 @@ package httpapi
 import (
 	"encoding/json"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -18,7 +18,7 @@ import (
 func TestAGatewayThatStartsLaterResolvesAnAlertUnderTheSameID(t *testing.T) {
 	t.Parallel()
 	notifications := make(chan alert.Notification, 100)
-	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	hook := mockserver.Start(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var list []alert.Notification
 		json.NewDecoder(r.Body).Decode(&list)
 		notifications <- list[0]
@@ -80,7 +80,7 @@ func TestWindowsThatAQueryDidNotHaveCountTowardsNoHoldTime(t *testing.T) {
 func TestThreeGatewaysPostEachMessageToSlackOnce(t *testing.T) {
 	t.Parallel()
 	texts := make(chan string, 100)
-	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	hook := mockserver.Start(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var message struct{ Text string }
 		json.NewDecoder(r.Body).Decode(&message)
 		texts <- message.Text

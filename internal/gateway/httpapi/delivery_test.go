@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,6 +12,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/gateway/alert/ruler"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -31,7 +31,7 @@ func forBothKindsOfRule(t *testing.T, test func(*testing.T, *outageTest)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := &outageTest{jamTest: jamTest{posted: make(chan alert.Notification, 1000)}}
-			hook := httptest.NewServer(http.HandlerFunc(r.serveHook))
+			hook := mockserver.Start(http.HandlerFunc(r.serveHook))
 			t.Cleanup(hook.Close)
 			r.harness = newHarness(t, 1, hook.URL)
 			r.addRoad("q", "primary", 20)
@@ -175,7 +175,7 @@ func TestARulePostsAfterTheOneThatItHasReplaced(t *testing.T) {
 	t.Parallel()
 	var tries atomic.Int32
 	statuses := make(chan string, 100)
-	hook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	hook := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var list []alert.Notification
 		if json.NewDecoder(r.Body).Decode(&list); list[0].Status == "resolved" && tries.Add(1) == 1 {
 			w.WriteHeader(http.StatusServiceUnavailable)
@@ -202,7 +202,7 @@ func TestAResolutionThatLayAtAlertmanagerEndsNoLaterJam(t *testing.T) {
 	t.Parallel()
 	var paused atomic.Bool
 	resume, read := make(chan struct{}), make(chan alert.Notification, 100)
-	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	hook := mockserver.Start(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var list []alert.Notification
 		json.NewDecoder(r.Body).Decode(&list)
 		if list[0].Status == "resolved" && !paused.Swap(true) {

@@ -24,6 +24,7 @@ import (
 	"github.com/gridline/gridline/internal/gateway/alert/webhook"
 	"github.com/gridline/gridline/internal/history/compactor"
 	"github.com/gridline/gridline/internal/lab/memfiles"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -85,7 +86,7 @@ func (h *host) Do(f func(node.Now)) {
 func newHarness(t testing.TB, gateways int, webhooks ...string) *harness {
 	r := &harness{t: t}
 	r.webhooks, _ = webhook.Allow(webhooks)
-	r.leader = httptest.NewServer(http.HandlerFunc(r.serveLeader))
+	r.leader = mockserver.Start(http.HandlerFunc(r.serveLeader))
 	t.Cleanup(r.leader.Close)
 	u := &view.Update{Cluster: &view.Cluster{ID: "test", City: city.File{
 		BBox: []float64{0, 0, 0.1, 0.1}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}, RetentionS: 600,
@@ -108,7 +109,7 @@ func (r *harness) startAs(name string) *host {
 	h.Server = New(ctx, h, Options{Name: name, Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks, History: &r.files, longOutbox: 64, pace: testPace})
 	mux := access.NewRouter(access.NewKeyring(r.root))
 	h.Mount(mux)
-	h.web = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+	h.web = mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		mux.ServeHTTP(freezer{w, h}, request)
 	}))
 	r.t.Cleanup(h.kill)

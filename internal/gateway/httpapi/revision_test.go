@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -19,7 +19,7 @@ import (
 func TestARequestThatRunsLateIsMeantForTheRevisionAtWhichItWasMade(t *testing.T) {
 	r, ctx := newHarnessWithTokens(t), t.Context()
 	var runLate func()
-	freezing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+	freezing := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodGet {
 			r.gateways[0].web.Config.Handler.ServeHTTP(w, request)
 			return

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +11,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/model/answer"
 )
 
@@ -24,7 +24,7 @@ type jamTest struct {
 func newJamTest(t *testing.T, gateways int) jamTest {
 	t.Parallel()
 	posted := make(chan alert.Notification, 20_000)
-	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	hook := mockserver.Start(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var list []alert.Notification
 		json.NewDecoder(r.Body).Decode(&list)
 		for _, n := range list {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/signin"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
@@ -111,7 +112,7 @@ func TestASessionEndsOnceTheProviderHasRemovedItsPerson(t *testing.T) {
 	key, _ := rsa.GenerateKey(rand.Reader, 2048)
 	discovery := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "key", Algorithm: oidc.RS256}}}
 	var claims atomic.Pointer[string] // nil while the provider does not know her
-	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	provider := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		if r.Method == http.MethodGet {
 			discovery.ServeHTTP(w, r)

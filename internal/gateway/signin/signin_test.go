@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -19,6 +18,8 @@ import (
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+
+	"github.com/gridline/gridline/internal/lab/mockserver"
 )
 
 func load(t *testing.T, text string) (*Provider, error) {
@@ -76,7 +77,7 @@ func TestOnlyAGoodIDTokenOfThisAttemptGivesItsGroupsRights(t *testing.T) {
 		{forged: true, want: "signature"},
 	} {
 		mux := http.NewServeMux()
-		server := httptest.NewServer(mux)
+		server := mockserver.Start(mux)
 		keys := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "key", Algorithm: oidc.RS256}}}
 		mux.Handle("/keys", keys)
 		serve := func(path string, reply claims) {
@@ -131,7 +132,7 @@ func TestACodeIsShownOnlyInWaysThatTheProviderMayTake(t *testing.T) {
 		{"s", nil, []string{basic, post}},
 	} {
 		tries := make(chan string, 4)
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		server := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", "application/json")
 			if self := "http://" + r.Host; r.Method == http.MethodGet {
 				json.NewEncoder(w).Encode(map[string]any{"issuer": self, "token_endpoint": self, "token_endpoint_auth_methods_supported": c.announced})

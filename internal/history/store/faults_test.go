@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,6 +17,8 @@ import (
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"github.com/gridline/gridline/internal/lab/mockserver"
 )
 
 // serveBucket serves s3://traffic. It gives each request to change first.
@@ -25,7 +26,7 @@ func serveBucket(t *testing.T, change func(*http.Request)) {
 	buckets := s3mem.New()
 	check(t, buckets.CreateBucket("traffic"))
 	s3 := gofakes3.New(buckets).Server()
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { change(r); s3.ServeHTTP(w, r) }))
+	server := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { change(r); s3.ServeHTTP(w, r) }))
 	t.Cleanup(server.Close)
 	for name, value := range map[string]string{"ENDPOINT_URL_S3": server.URL, "REGION": "here", "ACCESS_KEY_ID": "id", "SECRET_ACCESS_KEY": "secret"} {
 		t.Setenv("AWS_"+name, value)

@@ -6,18 +6,18 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
 func serve(t *testing.T, handler http.HandlerFunc) string {
-	s := httptest.NewServer(handler)
+	s := mockserver.Start(handler)
 	t.Cleanup(s.Close)
 	return s.URL
 }

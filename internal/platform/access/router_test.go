@@ -6,8 +6,9 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"testing"
+
+	"github.com/gridline/gridline/internal/lab/mockserver"
 )
 
 func TestAClientThatWritesAllBeforeItReadsGetsTheRefusal(t *testing.T) {
@@ -16,7 +17,7 @@ func TestAClientThatWritesAllBeforeItReadsGetsTheRefusal(t *testing.T) {
 		r.Body.Close()
 		w.WriteHeader(http.StatusRequestEntityTooLarge)
 	})
-	server := httptest.NewServer(router)
+	server := mockserver.Start(router)
 	defer server.Close()
 	conn, err := net.Dial("tcp", server.Listener.Addr().String())
 	if err != nil {

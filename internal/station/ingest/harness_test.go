@@ -1,13 +1,13 @@
 package ingest
 
 import (
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -52,7 +52,7 @@ func (s *fakeStation) do(f func(node.Now)) {
 }
 
 func (s *fakeStation) listen(t testing.TB) string {
-	server := httptest.NewServer(s.mux)
+	server := mockserver.Start(s.mux)
 	t.Cleanup(server.Close)
 	return server.URL
 }

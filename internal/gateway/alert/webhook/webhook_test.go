@@ -3,13 +3,13 @@ package webhook
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 )
 
 func TestWebhooksLieUnderAnAllowedPrefix(t *testing.T) {
@@ -36,7 +36,7 @@ func TestWebhooksLieUnderAnAllowedPrefix(t *testing.T) {
 }
 
 func TestAPostFollowsNoRedirect(t *testing.T) {
-	hook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	hook := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/elsewhere" {
 			http.Redirect(w, r, "/elsewhere", http.StatusTemporaryRedirect)
 		}
