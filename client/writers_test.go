@@ -107,6 +107,9 @@ func TestAFirstSubmissionThatIsLargeIsRoutedWhileItWaits(t *testing.T) {
 	c := startCentre(t)
 	entry := startLateStation(t, nil) // It acknowledges nothing, so it gets only one window.
 	append(c, entry).seat(0, 1, 2)
+	entry.mu.Lock()
+	entry.writers.Stations[1].BackupURL = "" // A backup that is reached before its writer rightly gets readings.
+	entry.mu.Unlock()
 	readings := readingsAged(10*client.MaxBatch, time.Minute)
 	for i := range readings {
 		readings[i].Position.X = 150_000
