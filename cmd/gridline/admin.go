@@ -26,6 +26,11 @@ type drainCommand struct {
 	flags.Cluster
 }
 
+func (*drainCommand) Help() string {
+	return `A station is drained once others have its frames, no resend can need its log, and its seconds in doubt are settled. That takes about
+the resend horizon. --wait fails if the station is silent for two minutes. A drain that would leave too few nodes is refused.`
+}
+
 func (c *drainCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	act := apiClient.Drain
 	state := "draining"

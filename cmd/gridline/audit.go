@@ -26,6 +26,14 @@ type auditCommand struct {
 	flags.Cluster
 }
 
+func (*auditCommand) Help() string {
+	return `It needs the right to administer, and a leading coordinator. Actions begin with query, network, alert, token, session, history, archive,
+node, group, coordinator, late, time-zone or upgrade. A change that failed may have an entry. Changes to a machine's files have none.
+While the history store cannot give the older entries, this prints the rest and fails. For a copy that outlasts the cluster, run regularly:
+
+  gridline audit --json --after LAST_NUMBER >> audit.jsonl`
+}
+
 func (c *auditCommand) Run(ctx context.Context, apiClient *client.Client) (err error) {
 	if err := c.chooseZone(ctx, apiClient); err != nil {
 		return err

@@ -21,7 +21,9 @@ type backupCommand struct {
 }
 
 func (*backupCommand) Help() string {
-	return "A backup holds every standing query, alert rule, ban and mask, late_s and the audit log, as JSON. It holds no readings and no tokens."
+	return `A backup holds every standing query, alert rule, ban and mask, late_s and the audit log, as JSON. It holds no readings and no tokens.
+It needs a leading coordinator, and a token that may read every webhook. If the file holds another cluster's backup, that is first
+copied to a name with its time, such as queries.20270109T070000Z.json.`
 }
 
 func (c *backupCommand) Run(ctx context.Context, apiClient *client.Client) error {
@@ -57,7 +59,10 @@ type restoreCommand struct {
 
 func (*restoreCommand) Help() string {
 	return `A query that is there with another name, limit, window or percentiles is changed, and keeps its history. A new cluster continues
-the old one's history and archive, if they are in its store and the old one has stopped. A restore that was cut short can be run again.`
+the old one's history and archive, if they are in its store and the old one has stopped. A restore that was cut short can be run again.
+
+A shorter late_s is raised, and another cluster gets the bans, which both take the right to administer. The backup's own cluster gets the masks
+that it lacks, even those that were lifted since. Queries' waits are rounded up to this cluster's grace_ms plus whole seconds. The audit log is not restored.`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {

@@ -46,7 +46,11 @@ func (*coordinatorsAddCommand) Help() string {
 	return `Start each with an empty folder, before or after this, and with itself and the others in its flags. No other node needs a restart.
 "gridline machine" numbers them by their places in --coordinators, from 0. To replace the first and the fourth:
 
-  gridline coordinators add coordinator-0=host-x coordinator-3=host-y`
+  gridline coordinators add coordinator-0=host-x coordinator-3=host-y
+
+With TLS, each needs a certificate for its host. To replace a lost zone, run one such command, and then "gridline machine remove --lost".
+The stored list outranks outdated flags, but a node finds it only through a coordinator that its flags name. Flags cannot remove a coordinator,
+or bring back one that was removed.`
 }
 
 func (c *coordinatorsAddCommand) Run(ctx context.Context, apiClient *client.Client) error {

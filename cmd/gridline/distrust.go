@@ -21,6 +21,11 @@ type banCommand struct {
 	flags.Cluster
 }
 
+func (*banCommand) Help() string {
+	return `The station's groups stop for a few seconds, and go on with other stations. A station of the city file can be banned before it has joined.
+A banned station cannot be forgotten, since that would lift the ban.`
+}
+
 func (c *banCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	if c.Undo {
 		if err := apiClient.Unban(ctx, c.Node); err != nil {
@@ -69,7 +74,8 @@ type maskCommand struct {
 }
 
 func (*maskCommand) Help() string {
-	return "Windows that need those seconds become incomplete, and all bins of history that overlap them are left out of answers. Nothing is deleted. " +
+	return "Windows that need those seconds become incomplete, and all bins of history that overlap them are left out of answers. " +
+		"Nothing is deleted, so a program that reads the store's files still sees those bins. " +
 		"The mergers count their windows again, so answers may be late for a moment."
 }
 

@@ -52,6 +52,11 @@ type machineCommand struct {
 	jsonFlag
 }
 
+func (*machineCommand) Help() string {
+	return `It writes cluster.json in --dir once its nodes serve, and removes that file when it stops. It waits 15 s at most for a node that stays unhealthy,
+if another of the same role is healthy. Beyond loopback, a machine with a merger or a gateway needs --history-store.`
+}
+
 func (c *machineCommand) Run(ctx context.Context) error {
 	if err := demo.CheckNotADemos(c.Dir); err != nil {
 		return err

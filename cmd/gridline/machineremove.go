@@ -26,7 +26,8 @@ type machineRemoveCommand struct {
 
 func (*machineRemoveCommand) Help() string {
 	return `It waits until the other machines have all that these had. Their nodes then stop, and so does "gridline machine", unless it ran only a coordinator. ` +
-		"If this command is interrupted, the coordinators go on by themselves."
+		"If this command is interrupted, the coordinators go on by themselves. " +
+		"After --lost or --replaced, resends stay unknown if a lost group had only borrowed their slots, or was lost in a hand-over."
 }
 
 func (c *machineRemoveCommand) Run(ctx context.Context, apiClient *client.Client) error {

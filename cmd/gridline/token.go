@@ -119,6 +119,10 @@ type tokenRevokeCommand struct {
 	flags.Cluster
 }
 
+func (*tokenRevokeCommand) Help() string {
+	return `Sources that the token has named outlast it, and count as silent. Forget those that "gridline status" lists.`
+}
+
 func (c *tokenRevokeCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	revoke := apiClient.RevokeToken
 	if c.KeepTokens {
