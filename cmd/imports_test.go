@@ -2,7 +2,10 @@
 package cmd_test
 
 import (
+	"go/parser"
+	"go/token"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -64,6 +67,25 @@ func TestPackagesImportOnlyFromLowerLayers(t *testing.T) {
 			imported, ours := strings.CutPrefix(path, module)
 			if other, _ := layerOf(imported); ours && other >= layer && !within(imported, folder) {
 				t.Errorf("%s imports %s, which is not in a lower layer", pkg, imported)
+			}
+		}
+	}
+}
+
+// A package's code for old data is in one file, so that it is easy to find, and to delete when a release need no longer be opened.
+func TestOnlyOldDataFilesImportTheUpgradePackages(t *testing.T) {
+	for line := range strings.Lines(goList(t, "-f", `{{range .GoFiles}}{{$.ImportPath}}/{{.}}{{"\n"}}{{end}}`, "../...")) {
+		path := strings.TrimPrefix(strings.TrimSpace(line), module)
+		if within(path, "internal/upgrade") || filepath.Base(path) == "olddata.go" {
+			continue
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), filepath.Join("..", path), nil, parser.ImportsOnly)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, imported := range file.Imports {
+			if within(strings.Trim(imported.Path.Value, `"`), module+"internal/upgrade") {
+				t.Errorf("%s imports %s: use it in the package's olddata.go", path, imported.Path.Value)
 			}
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
 // storeFlag says where the mergers and gateways of a cluster keep its history.
@@ -78,7 +77,7 @@ func (w *storeWatcher) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		if record == control.NewStoreMark {
 			record = ""
 		}
-		w.marked.Expect(format8.StoreMark(record))
+		w.marked.Expect(storeMarkIn(record))
 	}
 	w.start()
 	w.Role.ApplyView(now, v, u)

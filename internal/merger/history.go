@@ -8,7 +8,6 @@ import (
 	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/merger/recorder"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
 func (m *Merger) newRecorder(e *engine) *recorder.Recorder {
@@ -18,7 +17,7 @@ func (m *Merger) newRecorder(e *engine) *recorder.Recorder {
 		HasRoom: func() bool { return m.historyStatus().WaitingBytes < m.memory.unbuilt }, RemakeBytes: m.config.MemoryLimit / 4,
 	}
 	if m.config.Store != nil {
-		c.History = &history.History{Store: m.config.Store, Cluster: m.view.Cluster.ID, Log: m.config.Log, Upgrade: format8.Relink(m.view)}
+		c.History = &history.History{Store: m.config.Store, Cluster: m.view.Cluster.ID, Log: m.config.Log, Upgrade: m.rowUpgrade()}
 	}
 	return recorder.New(c)
 }

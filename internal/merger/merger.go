@@ -33,7 +33,6 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/timebox"
-	"github.com/gridline/gridline/internal/upgrade/ladder"
 )
 
 // Config is a merger's settings. Only Name and Run are required.
@@ -93,6 +92,7 @@ const tick = 100 * time.Millisecond
 
 // A Merger is a node.Role. It holds what its engines share, and routes messages to them.
 type Merger struct {
+	oldData
 	config     Config
 	memory     memoryShares
 	env        node.Env
@@ -104,7 +104,6 @@ type Merger struct {
 	clock       clustertime.Merger
 	seals       seenSeals
 	fetcher     *fetch.Fetcher
-	ladder      *ladder.Proxy
 	cache       *framecache.Store
 	source      *source.Source
 	recent      framecache.Recent
@@ -182,7 +181,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	if first {
 		m.view = v
 		m.clock.Schedule = v.City.Schedule
-		m.ladder = ladder.NewProxy(m.env, m.config.Run, m.receiveReply)
+		m.openOldData()
 		m.fetcher = fetch.New(m.ladder, v)
 		m.fetcher.MayHaveOldReadings = m.ladder.Covers
 		m.fetcher.NumberFor(m.config.Run)

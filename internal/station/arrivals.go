@@ -10,7 +10,6 @@ import (
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
-	"github.com/gridline/gridline/internal/upgrade/ladder"
 )
 
 // An epoch with a late_s keeps each second's arrivals (package ledger) beside its frame, in a store of their own. They
@@ -39,7 +38,7 @@ func (arrivalsKind) Compress(dst, encoded []byte) ([]byte, error) {
 
 func (k arrivalsKind) Decompress(dst, kept []byte) ([]byte, error) { return k.Compress(dst, kept) }
 
-func (arrivalsKind) Delays(s schedule.Schedule, _ ladder.Group) []reading.Second {
+func (arrivalsKind) Delays(s schedule.Schedule, _ []reading.Second) []reading.Second {
 	if s.Late() == 0 {
 		return nil
 	}

@@ -116,20 +116,6 @@ func (g *group) take(now node.Now, from acks.Origin, b packed.Batch) bool {
 	return true
 }
 
-// lookUpInherited answers a batch from the logs of an earlier version, or reports false if those of this station cannot.
-func (g *group) lookUpInherited(now node.Now, from acks.Origin, b packed.Batch) bool {
-	s := g.station
-	switch statuses, loans := s.old.Lookup(g.id, b); {
-	case statuses == nil:
-		return false
-	case b.Second() > s.schedule.Sealable(s.schedule.Clock(now)): // Its sender is not late yet.
-		s.replies.Unknown(from)
-	default:
-		s.replies.Statuses(from, statuses, loans)
-	}
-	return true
-}
-
 // horizon returns the oldest second whose readings can be looked up, unless it has a late_s. It is a little older
 // than senders are promised, so that a resend does not expire on its way.
 func (s *Station) horizon(now node.Now) reading.Second {

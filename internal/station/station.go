@@ -48,8 +48,6 @@ import (
 	"github.com/gridline/gridline/internal/station/repeats"
 	"github.com/gridline/gridline/internal/station/rounds"
 	"github.com/gridline/gridline/internal/station/router"
-	"github.com/gridline/gridline/internal/upgrade/ladder"
-	"github.com/gridline/gridline/internal/upgrade/oldlog"
 )
 
 // Config is what a Station needs.
@@ -87,14 +85,13 @@ type Config struct {
 // A Station is a node.Role, and an ingest.Station.
 type Station struct {
 	Config
+	oldData
 	name    string
 	metrics *metrics.Metrics
 	view    *view.View // nil until the first ApplyView, as is all that needs it
 
 	host     *pair.Host
-	old      *oldlog.Logs
 	frames   *framestore.Store
-	ladder   *ladder.Maker
 	arrivals *framestore.Store
 	indexes  *repeats.Folder
 	chains   *chain.Store
@@ -144,7 +141,7 @@ func Open(c Config) (*Station, error) {
 	if err := errors.Join(err, other); err != nil {
 		return nil, fmt.Errorf("folder for the log: %w", err)
 	}
-	if s.old, err = oldlog.Open(oldlog.Config{Station: c.ID, Logs: folder, Frames: frames, Env: c.Env, Log: s.Log}); err != nil {
+	if err := s.openOldLogs(folder, frames); err != nil {
 		return nil, err
 	}
 	s.host, err = pair.Open(pair.Config{
@@ -184,9 +181,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 		return err
 	}
 	s.view, s.frames.WillMake = v, s.willMake
-	s.ladder = ladder.NewMaker(s.ID, ladderStores{s.frames, s})
-	s.ladder.ApplyView(v)
-	s.old.FollowView(v)
+	s.startOldData(v)
 	s.frames.CPUTime, s.frames.Chain, s.frames.Votes = s.CPUTime, (*recordedChains)(s), s.votes
 	s.arrivals.Needed, s.arrivals.Chain, s.arrivals.Votes = s.ladder.Needed, (*recordedChains)(s), s.votes
 	s.frames.Finished, s.arrivals.Finished = s.hasFinished, s.hasFinished

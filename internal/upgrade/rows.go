@@ -74,3 +74,8 @@ func Cluster(c *view.Cluster) {
 		c.RowsForEachBinFrom = max(c.Recorded, c.First)
 	}
 }
+
+// IsRetired reports whether a key is that of a row which only releases before 0.8.0 used. Such a row can be deleted.
+func IsRetired(key string) bool {
+	return key == "witnesses" || key == "record/cluster/terms" || key == "token/tokens/list"
+}

@@ -4,7 +4,6 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
 // drop deletes a query at some time. If it keeps history, its row stays. That takes less room than the query did, so no deletion is refused.
@@ -28,24 +27,4 @@ func (c *Catalog) ReleaseDeleted(b *state.Batch, rowIDs []string) {
 			b.Queries.Drop(id)
 		}
 	}
-}
-
-// MigrateDeleted gives rows to the deleted queries that 0.9.0 kept in records, and reports whether there were any.
-// It uses up a key, so that no report of a merger that has not heard of those rows releases their frames.
-func (c *Catalog) MigrateDeleted(b *state.Batch, millis int64) bool {
-	if c.migrated {
-		return false
-	}
-	keys, deleted := format8.UnrecordedQueries(c.View)
-	for _, d := range deleted {
-		keepRow(b, d)
-	}
-	for _, key := range keys {
-		state.Drop(&b.Records, key)
-	}
-	c.migrated = len(keys) == 0
-	if !c.migrated {
-		c.nextKey(b, millis)
-	}
-	return !c.migrated
 }

@@ -28,13 +28,12 @@ import (
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/upgrade"
 )
 
 // A Manager decides the epochs of all groups, for one term of the leading coordinator.
 type Manager struct {
 	nodes.Cluster
-	Upgrade   *upgrade.Settler
+	oldData
 	committed *state.Progress
 	inherited epoch.Ceilings // those of the term's start
 
@@ -71,7 +70,7 @@ type Manager struct {
 // NewManager returns the manager of a term that begins with some committed progress. It follows later changes of that.
 func NewManager(now node.Now, c nodes.Cluster, committed *state.Progress) *Manager {
 	return &Manager{
-		Cluster: c, Upgrade: upgrade.NewSettler(c.View), committed: committed, inherited: committed.Ceilings, records: loadRecords(now, committed), lastTick: now.Mono,
+		Cluster: c, oldData: newOldData(c.View), committed: committed, inherited: committed.Ceilings, records: loadRecords(now, committed), lastTick: now.Mono,
 		stations: map[city.StationID]*station{}, seen: map[string]map[epoch.ID]wire.SeenSeal{},
 		awaited: map[city.StationID]awaited{}, seatsOf: map[city.StationID][]city.StationID{},
 		disproofs: map[city.StationID][]epoch.Stamp{},

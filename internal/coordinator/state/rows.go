@@ -18,7 +18,6 @@ import (
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
-	"github.com/gridline/gridline/internal/upgrade"
 )
 
 // Each row of the view, but for a query and a group's closed epochs, is one row of the store. Its key is "topic/id", and its value is the revision that wrote it, followed
@@ -126,8 +125,8 @@ func (t keyed[K, V]) each(u *view.Update, f func(string, any)) {
 func (t keyed[K, V]) decode(u *view.Update, id string, value []byte) error {
 	var row V
 	err := decoding.Unmarshal(value, &row)
-	if g, isGroup := any(&row).(*view.Group); isGroup && err == nil {
-		err = upgrade.Group(g, value)
+	if err == nil {
+		err = upgradeRow(&row, value)
 	}
 	Put(t.changes(u), ParseKey[K](id), row)
 	return err
@@ -179,8 +178,7 @@ func (clusterTable) decode(u *view.Update, _ string, value []byte) error {
 	if err := decoding.Unmarshal(value, &u.Cluster); err != nil {
 		return err
 	}
-	upgrade.Cluster(u.Cluster)
-	return nil
+	return upgradeRow(u.Cluster, value)
 }
 
 func (clusterTable) copy(u *view.Update, v *view.View, _ string) { u.Cluster = new(v.Cluster) }

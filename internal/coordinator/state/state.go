@@ -31,9 +31,6 @@ const (
 	KeptTombstones = 4096
 )
 
-// retiredKeys are those of rows that versions before 0.8.0 wrote.
-var retiredKeys = []string{"witnesses", "record/cluster/terms", "token/tokens/list"}
-
 // The head is the first row of every commit. So even a partly written commit never stores a row without the counter that
 // numbered it.
 type head struct {
@@ -116,18 +113,8 @@ type loaded struct {
 	epochs   []epoch.Epoch
 }
 
-func (l *loaded) addSingle(id string, revision int64, value []byte) (err error) {
-	q := view.Tombstone(id)
-	if len(value) > 0 {
-		err = decoding.Unmarshal(value, q)
-	}
-	l.singles = append(l.singles, querylog.Change{Revision: revision, Query: q})
-	return err
-}
-
 func (s *State) load(snapshot *loaded, row etcd.Row) error {
-	if slices.Contains(retiredKeys, row.Key) {
-		s.retired = append(s.retired, row.Key)
+	if s.retire(row.Key) {
 		return nil
 	} else if strings.HasPrefix(row.Key, auditlog.Prefix) {
 		return s.Audit.Load(row)

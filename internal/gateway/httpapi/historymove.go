@@ -13,7 +13,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
-	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/history/compactor"
 	"github.com/gridline/gridline/internal/history/succession"
 	"github.com/gridline/gridline/internal/model/city"
@@ -21,7 +20,6 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
 func (h *queryHandlers) continueHistory(ctx context.Context, in *struct{ Body api.Continuation }) (*reply[api.Continued], error) {
@@ -78,15 +76,12 @@ func (h *historyHandlers) takeOver(ctx context.Context, t *succession.Takeover, 
 			}
 		}
 		plan, err := t.Plan(ctx)
-		if err == nil && plan.OfFormat8 {
-			last := plan.Earlier[len(plan.Earlier)-1].Cluster
-			var more []view.SecondRange
-			more, err = format8.BinsAlone(ctx, &archive.Archive{Store: t.Store, Cluster: last, City: t.City, Log: t.Log})
-			plan.BinsAlone = append(plan.BinsAlone, more...)
+		if err == nil {
+			err = addOldBinsAlone(ctx, t, plan)
 		}
 		var shared []view.SecondRange
 		if err == nil && isNew {
-			shared, _, err = format8.SharedBins(ctx, h.Folder(plan.Earlier[len(plan.Earlier)-1].Cluster))
+			shared, err = h.oldSharedBins(ctx, plan)
 		}
 		if err == nil && isNew {
 			err = h.carryMasks(ctx, t, plan, append(masks, compactor.MasksOfAllGroups(t.City, shared)...))

@@ -28,7 +28,6 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/roads"
 	"github.com/gridline/gridline/internal/streets"
-	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
 // A Host is the process that a gateway runs in.
@@ -117,8 +116,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	go b.learnTime(ctx)
 	go s.alerts.host.run()
 	if o.Dir != "" {
-		mover := format8.AlertMover{Dir: o.Dir, Store: o.History, Put: b.control.PutRecord, Log: o.Log}
-		go mover.Run(ctx, b.clusterID)
+		go moveOldAlerts(ctx, o, b)
 	}
 	if s, ok := o.History.(storeOnDisk); ok {
 		go b.watchDisk(ctx, s)

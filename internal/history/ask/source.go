@@ -27,7 +27,6 @@ import (
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/pane"
-	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
 // A Source is a cluster's past, as of one moment.
@@ -230,20 +229,6 @@ func (s *Source) list(ctx context.Context) (*archive.Listing, error) {
 	a := *s.Archive
 	a.Store = yieldingStore{a.Store}
 	return a.List(ctx)
-}
-
-// readWithForeign is read, and also says what is missing because an older cluster had it.
-func (s *Source) readWithForeign(ctx context.Context, l *archive.Listing, want archive.Want, bounds past.Bounds, add func(*past.Block)) error {
-	add(s.onlyInBins(want.Extent))
-	foreign, err := format8.Overlap(ctx, l, s.Archive.Cluster, want)
-	if err != nil {
-		return err
-	} else if foreign != nil {
-		add(foreign)
-		s = new(*s)
-		s.Cluster.UnknownPast = true // That cluster's files may have expired.
-	}
-	return s.read(ctx, l, want, bounds, add)
 }
 
 // onlyInBins returns a block that lacks the seconds whose readings came from another cluster as bins alone.

@@ -8,11 +8,9 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/history"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
 // rows returns the standing queries and the deleted ones that still have a row, as of one revision, and the cluster's time.
@@ -73,15 +71,6 @@ func (h *Handle) NoteDeletions(ctx context.Context, kept *history.History, hasLe
 		err = kept.NoteGone(ctx, h.Census)
 	}
 	return slices.DeleteFunc(slices.Collect(standing), func(q *view.Query) bool { return !q.KeepsHistory() }), err
-}
-
-// Migrate comes before each use of the definitions as a whole, since the store may be put back to a backup that 0.9.0 wrote.
-func (h *Handle) Migrate(ctx context.Context, kept *history.History) error {
-	c, err := fromView(h, func(v *view.View) *city.City { return v.City })
-	if err != nil {
-		return err
-	}
-	return format8.MigrateDefinitions(ctx, kept, c.Schedule)
 }
 
 // A releaseTask stores the definitions of deleted queries, and has the coordinators release their rows once their bins are stored too.

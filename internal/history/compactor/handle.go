@@ -15,7 +15,6 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
 // A Gateway is what the compactor needs of its node. Its methods need the node's lock.
@@ -75,7 +74,7 @@ func (h *Handle) history() *history.History {
 	v := h.Gateway.View()
 	return &history.History{
 		Store: succession.Through(h.Store, &v.Cluster), Cluster: v.Cluster.ID, Log: h.Log,
-		Masked: append(history.MaskedIn(v), h.Gateway.HeardMasks()...), Upgrade: format8.Relink(v),
+		Masked: append(history.MaskedIn(v), h.Gateway.HeardMasks()...), Upgrade: rowUpgrade(v),
 	}
 }
 

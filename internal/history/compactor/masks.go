@@ -15,7 +15,6 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
 // A masksTask tells the store of each change of the masks, for a cluster that may continue this one's history, or that is put back to a snapshot.
@@ -120,7 +119,7 @@ func (h *Handle) UnconfirmedMasks(ctx context.Context) ([]view.SecondRange, erro
 	if err != nil {
 		return nil, err
 	}
-	spans, compared, err := format8.SharedBins(ctx, h.Folder(kept.Cluster))
+	spans, compared, err := h.sharedBins(ctx, kept.Cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -146,42 +145,4 @@ func MasksOfAllGroups(c *city.City, spans []view.SecondRange) (masks []api.Mask)
 		}
 	}
 	return masks
-}
-
-// A sharedBinsTask sets the masks of format8.SharedBins, once in a cluster's life.
-type sharedBinsTask struct {
-	*Handle
-	done bool
-}
-
-func (t *sharedBinsTask) plan(node.Now) work {
-	if t.done {
-		return nil
-	}
-	v := t.Gateway.View()
-	own, c := t.Folder(v.Cluster.ID), v.City
-	return func(ctx context.Context) (time.Duration, error) {
-		err := t.mask(ctx, own, c)
-		t.done = err == nil
-		return 5 * time.Second, err
-	}
-}
-
-func (t *sharedBinsTask) mask(ctx context.Context, own *history.History, c *city.City) error {
-	spans, compared, err := format8.SharedBins(ctx, own)
-	if err != nil || compared {
-		return err
-	}
-	for _, m := range MasksOfAllGroups(c, spans) {
-		if err := t.call(ctx, control.Request{Mask: &control.Mask{Group: city.StationID(m.Group), Seconds: history.SecondsOf(m)}}); err != nil {
-			return err
-		}
-	}
-	if len(spans) > 0 {
-		t.Log.Warn("masked bins that may lack readings of a cluster which ran at the same time", "seconds", spans)
-		if err := t.StoreMasks(ctx); err != nil {
-			return err
-		}
-	}
-	return format8.NoteCompared(ctx, own)
 }

@@ -101,11 +101,6 @@ func (f *folder) lockAndCheck(name string) error {
 	return nil
 }
 
-// removeRetired removes what versions before format 7 kept in order to start without a coordinator. It holds digests of tokens.
-func (f *folder) removeRetired() error {
-	return errors.Join(os.RemoveAll(filepath.Join(f.dir.Name(), "metadata")), os.RemoveAll(filepath.Join(f.dir.Name(), "tokens")))
-}
-
 // raiseFormat durably creates the empty file "format-N". That comes before anything is written that an earlier program would misread.
 // Corrupt contents cannot forge a file name, and it also covers files without a version of ours, such as etcd's.
 func (f *folder) raiseFormat(format version.Cluster) error {
@@ -128,12 +123,6 @@ func (f *folder) join(cluster string) error {
 func (f *folder) ownerText() []byte {
 	sum := crc32.ChecksumIEEE(fmt.Appendf(nil, "%s %s %d", f.Node, f.Cluster, ownerFormat))
 	return fmt.Appendf(nil, `{"node": %q, "cluster": %q, "format": %d, "checksum": %d}`+"\n", f.Node, f.Cluster, ownerFormat, sum)
-}
-
-// format1OwnerText is the owner file of format 1.
-func (f *folder) format1OwnerText() []byte {
-	sum := crc32.ChecksumIEEE([]byte(f.Node + " " + f.Cluster))
-	return fmt.Appendf(nil, `{"node": %q, "cluster": %q, "checksum": %d}`+"\n", f.Node, f.Cluster, sum)
 }
 
 func (f *folder) close() { f.dir.Close() }

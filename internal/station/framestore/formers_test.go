@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/upgrade/oldlog"
 )
 
 func TestAFormerMemberCannotAddAFrameOfASecondBeforeItLeft(t *testing.T) {
@@ -159,7 +160,7 @@ func TestAFormerMemberCannotSpeakOfSlotsThatWereTransferred(t *testing.T) {
 		"it gives them to another": {Transfers: []frame.Transfer{{Cell: 0, Slots: 2, To: 2}}},
 		"it gives others away too": {Transfers: []frame.Transfer{{Cell: 0, Slots: 1, To: 1}}},
 	} {
-		if !contradicts(offered, sealed) {
+		if !oldlog.Contradicts(offered, sealed) {
 			t.Errorf("%s: it is believed", name)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/upgrade/ladder"
 )
 
 // A Series is a group's frames, its arrivals, or the later frames that 0.9.0 made for one grace. Those are kept under their due seconds,
@@ -28,8 +27,8 @@ type Kind interface {
 	// Compress appends to dst the form in which the bytes are kept, and Decompress undoes that.
 	Compress(dst, encoded []byte) ([]byte, error)
 	Decompress(dst, compressed []byte) ([]byte, error)
-	// Delays names the series that a group has, given its seconds with the later graces of 0.9.0.
-	Delays(schedule.Schedule, ladder.Group) []reading.Second
+	// Delays names the series that a group has, given the delays of the later graces that it had under 0.9.0.
+	Delays(_ schedule.Schedule, old []reading.Second) []reading.Second
 	// Kept returns for how many seconds they are needed, and for how many more they are kept.
 	Kept(schedule.Schedule) (needed, margin reading.Second)
 }
@@ -61,8 +60,8 @@ func (frames) Decompress(dst, compressed []byte) ([]byte, error) {
 	return frame.Decompress(dst, compressed)
 }
 
-func (frames) Delays(_ schedule.Schedule, old ladder.Group) []reading.Second {
-	return append([]reading.Second{0}, old.Delays()...)
+func (frames) Delays(_ schedule.Schedule, old []reading.Second) []reading.Second {
+	return append([]reading.Second{0}, old...)
 }
 
 func (frames) Kept(s schedule.Schedule) (needed, margin reading.Second) { return s.Retention(), Margin }

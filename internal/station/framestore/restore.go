@@ -6,7 +6,6 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/upgrade/ladder"
 )
 
 // A station that starts cannot tell what its disk has lost, and the log brings back only the last minute. An
@@ -88,7 +87,7 @@ func (st *Store) beginStartupRepair() {
 
 // FollowView must be called when the view's groups or graces have changed.
 func (st *Store) FollowView() {
-	st.graces = ladder.Graces(st.view)
+	st.graces = oldGraces(st.view)
 	st.indexes = slices.DeleteFunc(st.indexes, func(idx *seriesIndex) bool { return idx.series.Delay > 0 && !st.keeps(idx.series) })
 	for group := range st.view.Groups {
 		if st.isMember(group) {

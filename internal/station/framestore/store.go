@@ -38,7 +38,6 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/upgrade/ladder"
 )
 
 const (
@@ -90,7 +89,7 @@ type Store struct {
 // Open reads the store in a folder of its own. The view is the station's, of a bootstrapped cluster.
 // What cannot be read is left out, to be repaired.
 func Open(kind Kind, folder disk.Folder, env node.Env, self city.StationID, v *view.View) (*Store, error) {
-	st := &Store{kind: kind, folder: folder, env: env, self: self, view: v, graces: ladder.Graces(v)}
+	st := &Store{kind: kind, folder: folder, env: env, self: self, view: v, graces: oldGraces(v)}
 	st.writes.unwritten = map[key][]byte{}
 	names, err := folder.List()
 	if err != nil {
@@ -219,8 +218,7 @@ func (st *Store) Stats() Stats {
 
 // delays names a group's series.
 func (st *Store) delays(group city.StationID) []reading.Second {
-	old, _ := ladder.Of(st.view, st.graces, group)
-	return st.kind.Delays(st.view.City.Schedule, old)
+	return st.kind.Delays(st.view.City.Schedule, st.oldDelays(group))
 }
 
 func (st *Store) keeps(series Series) bool {

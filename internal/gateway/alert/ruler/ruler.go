@@ -24,7 +24,6 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/model/wallclock"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
 const (
@@ -118,7 +117,7 @@ func New(config Config, env Env) *Ruler {
 }
 
 func isRulersRecord(key string) bool {
-	return strings.HasPrefix(key, control.RulePrefix) || strings.HasPrefix(key, recordPrefix) || format8.IsAlertRecord(key)
+	return strings.HasPrefix(key, control.RulePrefix) || strings.HasPrefix(key, recordPrefix) || isOldRecord(key)
 }
 
 // ApplyView must be called after the gateway's, with the gateway's lock held.

@@ -7,15 +7,35 @@ import (
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/acks"
 	"github.com/gridline/gridline/internal/station/framestore"
 	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/repeats"
 	"github.com/gridline/gridline/internal/upgrade/ladder"
+	"github.com/gridline/gridline/internal/upgrade/oldlog"
 )
 
-// This file is the station's side of package ladder, which opens what 0.9.0 stored with later graces.
+// oldData opens what earlier releases left on a station's disk. It has nothing to do once the resend horizon and the retention have passed.
+type oldData struct {
+	old    *oldlog.Logs  // the Raft logs of releases before 0.8.0
+	ladder *ladder.Maker // the later graces of 0.9.0; nil until the first view
+}
+
+func (s *Station) openOldLogs(logs, frames disk.Folder) (err error) {
+	s.old, err = oldlog.Open(oldlog.Config{Station: s.ID, Logs: logs, Frames: frames, Env: s.Env, Log: s.Log})
+	return err
+}
+
+// startOldData needs the stores of frames and arrivals to be open.
+func (s *Station) startOldData(v *view.View) {
+	s.ladder = ladder.NewMaker(s.ID, ladderStores{s.frames, s})
+	s.ladder.ApplyView(v)
+	s.old.FollowView(v)
+}
 
 // ladderEnd returns the second after the last in which an old epoch of the group may have saved delayed readings, or 0 if it has none.
 // Borrowers saved them too then, and repeats were logged.
@@ -83,4 +103,18 @@ func (l ladderStores) ReadSeconds(id city.StationID, from, through reading.Secon
 		}
 		then(now)
 	})
+}
+
+// lookUpInherited answers a batch from the logs of an earlier version, or reports false if those of this station cannot.
+func (g *group) lookUpInherited(now node.Now, from acks.Origin, b packed.Batch) bool {
+	s := g.station
+	switch statuses, loans := s.old.Lookup(g.id, b); {
+	case statuses == nil:
+		return false
+	case b.Second() > s.schedule.Sealable(s.schedule.Clock(now)): // Its sender is not late yet.
+		s.replies.Unknown(from)
+	default:
+		s.replies.Statuses(from, statuses, loans)
+	}
+	return true
 }

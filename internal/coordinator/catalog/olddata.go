@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
 const (
@@ -71,4 +72,24 @@ func (c *Catalog) newestSeal() (millis int64) {
 		}
 	}
 	return millis
+}
+
+// MigrateDeleted gives rows to the deleted queries that 0.9.0 kept in records, and reports whether there were any.
+// It uses up a key, so that no report of a merger that has not heard of those rows releases their frames.
+func (c *Catalog) MigrateDeleted(b *state.Batch, millis int64) bool {
+	if c.migrated {
+		return false
+	}
+	keys, deleted := format8.UnrecordedQueries(c.View)
+	for _, d := range deleted {
+		keepRow(b, d)
+	}
+	for _, key := range keys {
+		state.Drop(&b.Records, key)
+	}
+	c.migrated = len(keys) == 0
+	if !c.migrated {
+		c.nextKey(b, millis)
+	}
+	return !c.migrated
 }

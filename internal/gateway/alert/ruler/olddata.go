@@ -194,3 +194,6 @@ func (w *rule) takeAll(now node.Now, episodes []format8.AlertEpisode) map[*shard
 	}
 	return versions
 }
+
+// isOldRecord reports whether a key is that of a record in which 0.9.0 kept alerts.
+func isOldRecord(key string) bool { return format8.IsAlertRecord(key) }

@@ -1,0 +1,36 @@
+package state
+
+import (
+	"github.com/gridline/gridline/internal/coordinator/querylog"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/upgrade"
+)
+
+// upgradeRow completes a row that has just been decoded from stored, in case an earlier release wrote it.
+func upgradeRow(row any, stored []byte) error {
+	switch row := row.(type) {
+	case *view.Group:
+		return upgrade.Group(row, stored)
+	case *view.Cluster:
+		upgrade.Cluster(row)
+	}
+	return nil
+}
+
+// retire reports whether only earlier releases used a row, and if so has the next commit delete the row.
+func (s *State) retire(key string) bool {
+	if !upgrade.IsRetired(key) {
+		return false
+	}
+	s.retired = append(s.retired, key)
+	return true
+}
+
+func (l *loaded) addSingle(id string, revision int64, value []byte) (err error) {
+	q := view.Tombstone(id)
+	if len(value) > 0 {
+		err = decoding.Unmarshal(value, q)
+	}
+	l.singles = append(l.singles, querylog.Change{Revision: revision, Query: q})
+	return err
+}
