@@ -13,27 +13,28 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// The store has a file for each mask, since the masks must outlive the coordinators if the history does.
+// The history store has one empty file for each mask, whose name describes the mask. The coordinators keep
+// masks too, but history may outlive them, and the masked seconds must stay hidden then.
 const (
 	masksFolder                          = "_masked"
 	maskName, groupOfMask, changesOfMask = "s%d-%d", "_g%d", "_c%d"
 )
 
-// UnknownGroup is that of a mask which 0.8.0 has stored.
+// UnknownGroup is the group of a mask that 0.8.0 stored, since that release did not record the group.
 const UnknownGroup = -1
 
-// SecondsOf returns those that a mask touches.
+// SecondsOf returns the seconds that a mask touches.
 func SecondsOf(m api.Mask) view.SecondRange {
 	return view.SecondRange{From: reading.SecondOf(m.FromMS), Through: reading.SecondOf(m.ToMS - 1)}
 }
 
-// A StoredMask is one of the store's.
+// A StoredMask is a mask as the history store has it.
 type StoredMask struct {
 	api.Mask
-	Changes int // that its group's masks had had when it was written
+	Changes int // the group's view.Masks.Changes when the file was written
 }
 
-// MasksToStore returns those of a view.
+// MasksToStore returns a view's masks in their stored form.
 func MasksToStore(v *view.View) (masks []StoredMask) {
 	for _, m := range control.MasksOf(v) {
 		masks = append(masks, StoredMask{m, v.Groups[city.StationID(m.Group)].Masks.Changes})
@@ -41,7 +42,8 @@ func MasksToStore(v *view.View) (masks []StoredMask) {
 	return masks
 }
 
-// LostMasks returns the parts of some stored masks that a view lacks, though it knows of no lifting. It is then stale, or from a snapshot.
+// LostMasks returns the parts of the stored masks that the view lacks although it has no record
+// that they were lifted. Such a view is stale, or was restored from a snapshot.
 func LostMasks(v *view.View, stored []StoredMask) (lost []control.Mask) {
 	for _, m := range stored {
 		for _, span := range v.Groups[city.GroupID(m.Group)].Masks.Lost(SecondsOf(m.Mask), m.Changes) {
@@ -51,7 +53,7 @@ func LostMasks(v *view.View, stored []StoredMask) (lost []control.Mask) {
 	return lost
 }
 
-// StoredMasks returns those of the store.
+// StoredMasks lists the masks in the store.
 func (h *History) StoredMasks(ctx context.Context) (masks []StoredMask, _ error) {
 	entries, err := h.Store.List(ctx, path.Join(h.Cluster, masksFolder))
 	for _, e := range entries {
@@ -63,7 +65,8 @@ func (h *History) StoredMasks(ctx context.Context) (masks []StoredMask, _ error)
 	return masks, err
 }
 
-// ReplaceMasks gives the store some masks in place of those that it had before they were read. So it removes none that is newer.
+// ReplaceMasks changes the store's masks from stored to masks. The caller must list stored before it reads
+// masks from the view, so that a mask which was written in between is not removed.
 func (h *History) ReplaceMasks(ctx context.Context, stored, masks []StoredMask) (err error) {
 	pathOf := func(m StoredMask) string {
 		name := fmt.Sprintf(maskName, SecondsOf(m.Mask).From, SecondsOf(m.Mask).Through)

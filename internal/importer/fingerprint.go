@@ -8,8 +8,9 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A fingerprint stands for a reading of some bin. From the top, its bits are the reading's second in the bin, a hash of its vehicle
-// and time, a hash of its position, and the low bits of its speed. The store holds them, so their form must not change.
+// A fingerprint identifies an imported reading within its bin, so that a later import can recognise the same reading.
+// From the top, its bits are the reading's second in the bin, a hash of its vehicle and time, a hash of its position,
+// and the low bits of its speed. Fingerprints are stored, so their form must not change.
 type fingerprint uint64
 
 // A likeness is how many low bits two fingerprints may differ in.
@@ -17,7 +18,7 @@ type likeness uint
 
 const (
 	identical    likeness = 0
-	samePosition likeness = 12 // and vehicle and time: the same reading, perhaps with another speed
+	samePosition likeness = 12 // the same vehicle, time and position, perhaps with another speed
 	sameReport   likeness = 22 // the same vehicle and time
 	sameSecond   likeness = 54
 )
@@ -39,7 +40,7 @@ func (f fingerprint) second(binStartMS int64) reading.Second {
 	return reading.SecondOf(binStartMS) + reading.Second(f>>sameSecond)
 }
 
-// reportHash stands for its vehicle and time. Sums of these tell whether two sets of rows are of the same reports.
+// reportHash is a hash of the reading's vehicle and time. Two sets of rows with equal sums of these hashes are taken to be the same reports.
 func (f fingerprint) reportHash() uint64 {
 	return xxhash.Sum64(binary.LittleEndian.AppendUint64(nil, uint64(f>>sameReport)))
 }
@@ -47,7 +48,7 @@ func (f fingerprint) reportHash() uint64 {
 // fingerprints is a list in ascending order.
 type fingerprints []fingerprint
 
-// without returns those that are left when each of the others has taken away one that is like it.
+// without returns the list minus others. Each of others removes at most one fingerprint that matches it at the given likeness.
 func (list fingerprints) without(others fingerprints, like likeness) (left fingerprints) {
 	for _, f := range list {
 		for len(others) > 0 && others[0]>>like < f>>like {

@@ -21,18 +21,18 @@ func newQuery(r *api.Registered, c *city.City) (*view.Query, error) {
 	return &q, err
 }
 
-// needsHeading reports whether a query counts no reading that lacks one.
+// needsHeading reports whether a query can count only readings that have a heading.
 func needsHeading(q *view.Query) bool { return q.Course != nil || q.NeedsHeading() }
 
 func needsClass(q *view.Query) bool { return q.NeedsClass() }
 
-// A counter makes the bins of some queries. Their wider forms find the rows that they might have counted, had those said more.
-// It is safe for concurrent use.
+// A counter makes the queries' bins from imported rows. It also counts with wider forms of the queries, without the filters on heading or
+// class, to find the rows that a query might have counted if they had stated a heading or class. It is safe for concurrent use.
 type counter struct {
 	city                          *city.City
 	queries                       []*view.Query
 	exact, anyHeading, anyVehicle func() *history.Binner
-	byHeading, byClass            bool // some query filters so
+	byHeading, byClass            bool // some query filters by heading; by class
 }
 
 func newCounter(c *city.City, queries []*view.Query) *counter {
@@ -55,7 +55,8 @@ func newCounter(c *city.City, queries []*view.Query) *counter {
 	}
 }
 
-// count returns each query's bin. Its observed share is that of the rows in its area, classes and tags of which it could tell whether they count.
+// count returns each query's bin. A bin's observed share is lowered by the fraction of the query's possible rows that
+// could not be judged, because they were unreadable or lacked a heading or class that the query needs.
 func (c *counter) count(b *bin) []history.Bin {
 	bins := c.bins(c.exact(), b.start, b.readings)
 	for i := range bins {

@@ -6,8 +6,9 @@ import (
 	"github.com/gridline/gridline/internal/model/answer"
 )
 
-// handOver makes room for a newer layout that lacks it, by emptying the older copies of queries that it answers by itself.
-// Those are taken back as soon as it does not. It is given the queries that each engine reviews, and replaces those that it empties.
+// handOver frees memory while the merger runs an old and a new layout side by side, and the new layout is short of memory. It empties
+// the old layout's copy of each query that the new layout can already answer alone, and takes the query back if the new copy is lost or
+// suspended. reviewed lists, by engine, the queries to look at. An emptied query is replaced in that list.
 func (m *Merger) handOver(reviewed [][]*query.State) {
 	for i, e := range m.engines {
 		if e.redundant || !e.handsOver && !m.budget.Cramped() {
@@ -26,7 +27,8 @@ func (m *Merger) handOver(reviewed [][]*query.State) {
 	}
 }
 
-// newerCopy returns a query's account in the newer layout, if this merger owns it there, and whether it needs nothing more to answer.
+// newerCopy returns a query's account in the newer layout, or nil if this merger does not answer the query
+// there. answers says that the newer copy is up to date, and needs no part from another territory.
 func (m *Merger) newerCopy(key uint64) (_ *budget.Account, answers bool) {
 	for _, e := range m.engines {
 		if q := e.queries.Find(key); e.redundant && q != nil && q.Answers() {

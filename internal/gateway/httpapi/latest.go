@@ -14,7 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A latestReader reads the newest answers of one chunk of places after another.
+// A latestReader reads the newest answer of each place (a query, or a segment of a network), a chunk of places at a time.
 type latestReader struct {
 	backend *backend
 	places  []found
@@ -29,7 +29,7 @@ type latestReader struct {
 
 func (r *latestReader) read(places []found) error {
 	r.places, r.queries, r.keys, r.order = places, r.queries[:0], r.keys[:0], r.order[:0]
-	for i, p := range places { // these cache misses need no lock
+	for i, p := range places { // The cache misses of this loop are taken before the lock.
 		r.queries, r.keys = append(r.queries, p.Query), append(r.keys, p.Query.Key)
 		if p.Map != nil {
 			r.order = append(r.order, i)
@@ -53,7 +53,7 @@ func (r *latestReader) read(places []found) error {
 		}
 	}
 	for i := range r.events {
-		if e := &r.events[i]; e.Table != nil && e.Gap == "" { // Its query was found before its map was loaded.
+		if e := &r.events[i]; e.Table != nil && e.Gap == "" { // A whole table, not a row: the query was found before its map was loaded.
 			e.Query = nil
 		}
 	}
@@ -69,7 +69,7 @@ func (r *latestReader) readQueries() error {
 	})
 }
 
-// shown judges one of the answers that were read.
+// shown returns the i-th answer that was read, with its verdict on the traffic.
 func (r *latestReader) shown(i int, c *gateway.Converter) shown {
 	e := &r.events[i]
 	if e.Query == nil {
@@ -136,7 +136,8 @@ func (h *findHandlers) listWorst(ctx context.Context, in *latestSearch) (*huma.S
 	return r.reply(ctx, in.Output)
 }
 
-// latest shows one query's newest answer. For a query on a network it is that of one segment, or else the list of those that are chosen.
+// latest serves one query's newest answer. For a query on a network it serves the answer of the one segment
+// that the request names, or else a list for all the segments that the request selects.
 func (h *findHandlers) latest(ctx context.Context, in *struct {
 	Named
 	SegmentIDs

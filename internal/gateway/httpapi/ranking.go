@@ -14,7 +14,7 @@ import (
 
 const defaultRanked, maxRanked = 100, 10_000
 
-// A shown is a place with an answer, if it has one.
+// A shown is a place (a query or a segment) with its answer, which may be nil, and the verdict on its traffic.
 type shown struct {
 	gateway.Place
 	answer *api.Answer
@@ -28,13 +28,13 @@ func (s *shown) rank() api.Rank {
 	}
 }
 
-// A place is all that a ranking needs of an answer to sort or count it.
+// A place is an answer's position in a ranking: its sort keys, or the reason why it is left out.
 type place struct {
-	byDelay, byShare int64 // least for the worst
+	byDelay, byShare int64 // the worst traffic has the lowest key
 	whyNot           omission
 }
 
-// An omission is why an answer has no rank. It is 0 if it has one.
+// An omission is the reason why an answer has no rank, or 0 for a ranked answer.
 type omission uint8
 
 const (
@@ -46,7 +46,7 @@ const (
 	hasNoData
 )
 
-// omissionNames are those of the fields of api.LeftOut.
+// omissionNames are the JSON names of the fields of api.LeftOut.
 var omissionNames = [...]string{isThin: "thin", isDoubtful: "doubtful", isMixed: "mixed", hasNoLimit: "no_limit", hasNoReadings: "no_readings", hasNoData: "no_data"}
 
 // omissions counts answers by their omission.
@@ -73,7 +73,7 @@ func (s *shown) place() place {
 	return place{whyNot: hasNoData}
 }
 
-// A ranking gathers the worst of some answers, live or from history, and counts the others.
+// A ranking keeps the answers with the worst traffic, live or from history, and counts the answers that cannot be ranked.
 type ranking struct {
 	order string
 	limit int
@@ -94,12 +94,12 @@ func newRanking(order string, limit int, page Page) (*ranking, error) {
 	return &ranking{order: order, limit: limit}, nil
 }
 
-// severity is least for the worst place.
+// severity returns the sort key for the ranking's order. The worst traffic has the lowest key.
 func (r *ranking) severity(p place) int64 {
 	switch {
 	case r.order == api.ByShareOfLimit:
 		return p.byShare
-	case p.byDelay == 0: // those that lose nothing come last, the slowest first
+	case p.byDelay == 0: // places without delay come last, the slowest first
 		return p.byShare
 	}
 	return p.byDelay

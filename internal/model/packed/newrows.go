@@ -6,12 +6,13 @@ import (
 	"github.com/gridline/gridline/internal/model/bitpack"
 )
 
-// Late vehicles often report seldom or in bursts, so many of their records are the first of a period. From leastNewRows on, those are
-// written in columns too: the two halves of the gaps between their vehicles, and each field as it stands.
+// Late vehicles often report seldom or in bursts, so many of their records are the vehicle's first in a period, and have no
+// earlier record to be coded against. When there are at least leastNewRows such new rows, they are written in columns: the
+// two halves of the difference from the previous row's vehicle id, and then each field unchanged.
 
 const leastNewRows = 16
 
-// newColumns has, for each of those, the word of the row that it is in, and its bits there.
+// newColumns gives, for each column, the 64-bit word of the row that holds the value, and the value's bits in that word.
 var newColumns = [...]struct{ word, shift, bits uint8 }{
 	{0, 32, 32}, {0, 0, 32},
 	{1, PlaceShift, 8}, {1, XShift, 16}, {1, YShift, 16}, {1, SpeedBits, YShift - SpeedBits}, {1, 0, SpeedBits},
@@ -40,7 +41,7 @@ func appendNewRows[R row](dst, rows []byte) []byte {
 	return appendTags(dst, rows, sizeOf[R]())
 }
 
-// readNewRows appends so many rows that appendNewRows has written.
+// readNewRows decodes n rows that appendNewRows wrote, and appends them to dst.
 func readNewRows(dst []byte, r *bitpack.Reader, n, size int) []byte {
 	if n < leastNewRows {
 		return append(dst, r.Bytes(n*size)...)

@@ -11,14 +11,14 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A Source is a run or a block, and when its readings were taken.
+// A Source is one input of a sum: raw readings (a Run) or summed records (a Block), with the time at which they were taken.
 type Source struct {
-	Step  reading.Second // where their step begins. A block of several steps has times of its own, which count from this.
-	Run   *Run           // or else
+	Step  reading.Second // the start of the readings' step. A block of several steps stores its times relative to Step.
+	Run   *Run           // nil if the source is a Block
 	Block Block
 }
 
-// Size is about the memory that it takes.
+// Size estimates the source's memory, in bytes.
 func (s *Source) Size() int {
 	if s.Run != nil {
 		return s.Run.Size()
@@ -26,7 +26,7 @@ func (s *Source) Size() int {
 	return s.Block.Size()
 }
 
-// PieceSize is the bytes of one of its pieces.
+// PieceSize returns the bytes of one piece of the source. A piece is table.PieceSegments consecutive segments.
 func (s *Source) PieceSize(piece int) int {
 	if s.Run != nil {
 		return 4 * len(s.Run.piece(piece))
@@ -34,20 +34,20 @@ func (s *Source) PieceSize(piece int) int {
 	return len(s.Block.piece(piece))
 }
 
-// A Sum is all that some sources have of one segment.
+// A Sum is one road segment's readings from all the sources, added up.
 type Sum struct {
 	sketch.Ranked
 	CloseCalls uint64
 	Lagging    bool // some reading was marked TooLate
 
-	// Steps are the readings of each step that has some, in order. With OnlyEnds, some between the first and the last are left out.
+	// Steps has a sample for each step with readings, in order. If OnlyEnds is set, steps between the first and the last may be missing.
 	Steps    []answer.StepSample
 	OnlyEnds bool
 
 	weight reading.Weight
 }
 
-// note adds some readings to those of their step.
+// note adds a sample to the entry of its step.
 func (s *Sum) note(step reading.Second, sample answer.Sample) {
 	i := len(s.Steps)
 	for i > 0 && s.Steps[i-1].Start > step {
@@ -60,11 +60,11 @@ func (s *Sum) note(step reading.Second, sample answer.Sample) {
 	}
 }
 
-// A Summer is the memory in which one goroutine sums pieces.
+// A Summer adds up sources, segment by segment. It holds the scratch memory of one goroutine.
 type Summer struct {
 	sum Sum
 
-	// The weight at each speed, which speeds have any, and the range of those. All are clear between two segments.
+	// The weight at each speed, a bitmap of the speeds with weight, and the least and greatest such speed. All are reset between two segments.
 	weights         [speeds]uint64
 	used            [speeds / 64]uint64
 	least, greatest uint32
@@ -73,12 +73,12 @@ type Summer struct {
 	ranked  [speeds]reading.Speed
 	running [speeds]uint64
 
-	// A piece's readings and records in order of segment, each with its source, and where those of each segment end.
+	// A piece's readings and records in order of segment, each with its source, and the index at which each segment's items end.
 	readings             []sourcedReading
 	records, unsorted    []record
 	readingEnd, recorded [table.PieceSegments]uint32
 
-	piece Records // that is being written
+	piece Records // the piece that is being written
 }
 
 type sourcedReading struct {
@@ -88,14 +88,14 @@ type sourcedReading struct {
 
 var summers = sync.Pool{New: func() any { return new(Summer) }}
 
-// NewSummer returns a summer, which Release gives back.
+// NewSummer takes a summer from the pool. Release puts it back.
 func NewSummer() *Summer { return summers.Get().(*Summer) }
 
 // Release keeps the summer's memory for another caller.
 func (s *Summer) Release() { summers.Put(s) }
 
-// Each visits, in order, those segments of a piece of which the sources have anything. A sum holds only during its visit.
-// The sources' readings must differ from each other, and their blocks have the given weight.
+// Each calls visit, in order, for each segment of the piece that occurs in any source. The sum is valid only during the
+// call. No reading may be in two sources, and the sources' blocks must have been summed with the given weight.
 func (s *Summer) Each(sources []Source, piece int, weight reading.Weight, visit func(offset int, sum *Sum)) {
 	if !slices.ContainsFunc(sources, func(source Source) bool { return source.PieceSize(piece) > 0 }) {
 		return
@@ -125,7 +125,8 @@ func (s *Summer) begin(weight reading.Weight) {
 	s.least, s.greatest = speeds-1, 0
 }
 
-// toStarts turns the counts by segment into where each segment begins, and returns their total. Placing its items moves each on to the segment's end.
+// toStarts turns each segment's count into the index at which the segment begins, and returns the total. The
+// caller advances an index as it places each item, so the array ends up holding the segments' ends.
 func toStarts(counts *[table.PieceSegments]uint32) (total uint32) {
 	for i, n := range counts {
 		counts[i], total = total, total+n
@@ -179,7 +180,7 @@ func (s *Summer) add(speed uint32, weight uint64) {
 	s.used[speed%speeds/64] |= 1 << (speed % 64)
 }
 
-// addReadings takes those of one segment. The readings of a source lie together.
+// addReadings adds one segment's readings to the sum. The readings of each source must be adjacent.
 func (s *Summer) addReadings(readings []sourcedReading, sources []Source) {
 	sum, byDistance := &s.sum, s.sum.weight == reading.ByDistance
 	for len(readings) > 0 {
@@ -219,7 +220,7 @@ func (s *Summer) addReadings(readings []sourcedReading, sources []Source) {
 	}
 }
 
-// rank lists the weights in the sum, and clears them.
+// rank turns the weights into the sum's sorted speeds and running totals, and clears the weights.
 func (s *Summer) rank() {
 	if s.sum.weight == reading.ByDistance {
 		s.used[0] &^= 1 // a standing vehicle weighs nothing

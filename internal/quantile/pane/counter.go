@@ -10,48 +10,49 @@ import (
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
-// A Counter counts piles for one query at a time.
+// A Counter counts the readings of a Pile by speed, for one query at a time. It holds scratch memory, so counters are pooled.
 type Counter struct {
 	sketch.Counts
-	Builder *sketch.Builder // for those who want a pane of the counts
+	Builder *sketch.Builder // for callers that want to make a pane from the counts
 
 	clipped  area.Selection
 	unjudged unjudgedCounter
 	cohorts  cohortCounter
 
-	// For CountAlone.
+	// Scratch memory for CountAlone.
 	list     []Slice
 	rest     Young
-	restEnds []uint32 // by patch
+	restEnds []uint32 // where each patch's readings end in rest
 	pile     Pile
 }
 
 var counters = sync.Pool{New: func() any { return &Counter{Builder: sketch.NewBuilder()} }}
 
-// GetCounter returns one from a pool.
+// GetCounter takes a counter from the pool.
 func GetCounter() *Counter { return counters.Get().(*Counter) }
 
 // Release returns the counter to the pool.
 func (c *Counter) Release() { counters.Put(c) }
 
-// ReadsAttributes reports whether a pile must have them for the query to count it.
+// ReadsAttributes reports whether the query looks at headings or classes, so that a pile must be loaded with them.
 func (q *Query) ReadsAttributes() bool { return q.course != nil || q.Filter.ReadsAttributes() }
 
-// Count sets the counts to a query's readings of a pile, and returns their totals. They are useless if the box, which may be nil, has expired.
+// Count sets the counts to the query's readings in a pile, and returns their totals. If the time
+// box, which may be nil, has expired, the counts are incomplete and must be discarded.
 func (c *Counter) Count(p *Pile, q *Query, box *timebox.Box) sketch.Totals {
 	c.Reset(p.fastest)
 	return c.finish(p, q, box)
 }
 
-// CountAlone is Count for a query that has its readings to itself: those that appendSlices gives for each of its patches.
-// It counts those of the query's tiles as they lie, and makes a pile of only the others.
+// CountAlone is Count for a query that shares no pile with other queries. appendSlices supplies the readings of each patch of the query's
+// outline. Readings in cells wholly inside the area are counted in place, and only the border cells' readings are copied into a pile.
 func (c *Counter) CountAlone(t *Tiling, q *Query, outline *Outline, appendSlices func([]Slice, Patch) []Slice, box *timebox.Box) sketch.Totals {
 	c.Reset(0)
 	c.loadAlone(t, outline, appendSlices, false, q.ReadsAttributes())
 	return c.finish(&c.pile, q, box)
 }
 
-// Cohorts returns those of a query's readings of a pile that has attributes. It leaves the counts as they are.
+// Cohorts returns the cohorts of the query's readings in a pile, which must have been loaded with attributes. The counts do not change.
 func (c *Counter) Cohorts(p *Pile, q *Query, box *timebox.Box) reading.Cohorts {
 	counter := &c.cohorts
 	counter.selection.Box, counter.cohorts = box, reading.Cohorts{}
@@ -72,7 +73,8 @@ func (c *Counter) CohortsAlone(t *Tiling, q *Query, outline *Outline, appendSlic
 	return c.Cohorts(&c.pile, q, box)
 }
 
-// loadAlone puts an outline's readings in the counter's own pile. Unless all are wanted there, it counts those of the inner cells instead.
+// loadAlone loads an outline's readings into the counter's own pile. Unless all is set,
+// the inner cells' readings are counted at once and left out of the pile.
 func (c *Counter) loadAlone(t *Tiling, outline *Outline, appendSlices func([]Slice, Patch) []Slice, all, attributes bool) {
 	rest, ends := &c.rest, c.restEnds[:0]
 	*rest = Young{readings: rest.readings[:0], tiles: rest.tiles[:0], tags: rest.tags[:0]}

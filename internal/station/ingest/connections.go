@@ -17,13 +17,13 @@ const (
 	// MaxConnections is how many streams and MQTT connections a station takes, together.
 	MaxConnections = 1 << 18
 
-	// The buffers of all connections, other than those of at most smallBufferBytes, may have maxBufferedBytes together.
+	// maxBufferedBytes limits the buffers of all connections together. A connection with at most smallBufferBytes is not counted.
 	maxBufferedBytes = 128 << 20
 	smallBufferBytes = 2 * minReadBytes
 
-	// Connections that are paused, or have a reply that waits, are looked at after every tick. All are looked at for timeouts after every sweep.
+	// A connection that is paused, or has a reply waiting, is checked every tick. Timeouts are checked every sweep.
 	tick, sweep = 20 * time.Millisecond, time.Second
-	// To read from or write to so many quiet connections is worth another core.
+	// Another goroutine is worth starting for each connsPerWorker connections that are to be read or written.
 	connsPerWorker = 64
 )
 
@@ -33,27 +33,28 @@ func clock() time.Duration { return time.Since(started) }
 
 // connections is the part of a Server that keeps its streams and MQTT connections.
 type connections struct {
-	open atomic.Int32 // with those that are still connecting
+	open atomic.Int32 // includes connections that are still in their handshake
 
-	// serving guards the rest, and every conn. The station's logic takes it, so whoever holds it must not wait for the logic.
+	// serving guards the fields below, and every conn. The station's state machine takes this lock, so its holder must not wait for the state machine.
 	serving   sync.Mutex
-	set       *poll.Set[*conn] // nil while there are none
+	set       *poll.Set[*conn] // nil while there is no connection
 	adopted   int
-	timed     map[*conn]bool // those that can time out
+	timed     map[*conn]bool // connections that can time out
 	ticking   map[*conn]bool
-	buffering map[*conn]bool // those that have large buffers
+	buffering map[*conn]bool // connections with more than smallBufferBytes
 	buffered  int            // the bytes of those buffers
 
 	wakeAt, sweepAt time.Duration
 
 	settling sync.Mutex
-	settled  []*offer // they have their statuses, and their connections do not know yet
-	replying bool     // a goroutine is at work on those
-	spare    []*offer // these two are that goroutine's
+	settled  []*offer // offers that have their statuses, but have not been replied to
+	replying bool     // a goroutine is running sendReplies
+	spare    []*offer // spare and answered belong to sendReplies
 	answered []*conn
 }
 
-// reserve takes one of the places for connections, if there is any. It is given back by adopt or by the caller.
+// reserve counts a new connection against MaxConnections, and reports false if there is no room. The count is
+// released when an adopted connection is dropped, or by the caller if it does not adopt the connection.
 func (s *Server) reserve() bool {
 	if s.open.Add(1) > MaxConnections {
 		s.open.Add(-1)
@@ -85,7 +86,7 @@ func (s *Server) adopt(c *conn) {
 	s.review(c)
 }
 
-// review does what follows from a connection's state: it closes it, pauses it or lets it go on.
+// review closes, pauses or resumes a connection, as its state requires.
 func (s *Server) review(c *conn) {
 	if c.closed {
 		return
@@ -124,7 +125,7 @@ func (s *Server) drop(c *conn) {
 	}
 	c.socket.Close()
 	c.closed, c.ended = true, true
-	c.protocol.reply(0) // which frees what it holds
+	c.protocol.reply(0) // This frees what the protocol holds.
 	c.in, c.replies, c.out, c.writing = nil, nil, nil, 0
 	c.leave()
 	delete(s.timed, c)
@@ -133,7 +134,7 @@ func (s *Server) drop(c *conn) {
 	s.open.Add(-1)
 	s.adopted--
 	if s.adopted == 0 && s.set != nil {
-		s.set.WakeAfter(0) // so that its goroutine ends
+		s.set.WakeAfter(0) // so that the serve goroutine ends
 	}
 }
 
@@ -144,7 +145,7 @@ func (s *Server) wakeWithin(d time.Duration) {
 	}
 }
 
-// keepTime does what is due by the clock.
+// keepTime drops connections that have timed out, and retries the paused and waiting ones.
 func (s *Server) keepTime() {
 	now := clock()
 	if s.wakeAt == 0 || now < s.wakeAt {
@@ -184,7 +185,8 @@ func (s *Server) countBuffers(c *conn) {
 	}
 }
 
-// limitBuffers takes the buffers of the connections that have gone longest without completing a message. One that needs its buffers is ended.
+// limitBuffers frees buffers until their sum is within the limit, starting with the connection that has gone
+// longest without completing a message. A connection whose buffers are in use is closed.
 func (s *Server) limitBuffers() {
 	for s.buffered > s.mostBuffered && len(s.buffering) > 0 {
 		c := slices.MinFunc(slices.Collect(maps.Keys(s.buffering)), func(a, b *conn) int { return cmp.Compare(a.heardAt, b.heardAt) })
@@ -197,7 +199,8 @@ func (s *Server) limitBuffers() {
 	}
 }
 
-// settle is how the logic hands over an offer that has its statuses. They are written once it has finished, so all the acks of a round leave together.
+// settle is called by the station's state machine with an offer that has its statuses. Another goroutine writes
+// the acks once the state machine has finished, so all the acks of a round leave together.
 func (s *Server) settle(o *offer) {
 	s.settling.Lock()
 	defer s.settling.Unlock()
@@ -220,7 +223,7 @@ func (s *Server) sendReplies() {
 		if len(offers) == 0 {
 			return
 		}
-		// The lock is let go now and then, or a round would wait for thousands of writes.
+		// The lock is released between chunks, or a round would wait for thousands of writes.
 		for some := range slices.Chunk(offers, 4*connsPerWorker*runtime.GOMAXPROCS(0)) {
 			s.replyTo(some)
 			if len(some) < len(offers) {
@@ -255,7 +258,7 @@ func (s *Server) replyTo(offers []*offer) {
 	s.answered = conns
 }
 
-// enlist adds a connection to a list unless it is there, or closed. The caller must reset listed before it lets the lock go.
+// enlist adds a connection to a list unless it is listed already, or closed. The caller must reset listed before it releases the lock.
 func enlist(list []*conn, c *conn) []*conn {
 	if c.listed || c.closed {
 		return list

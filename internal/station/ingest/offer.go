@@ -10,19 +10,19 @@ import (
 )
 
 const (
-	// An offer weighs as much as its readings that still wait, and batchWeight more. A reading that has its status
-	// takes only two bytes, so settledPerWeight of those count as one.
+	// An offer's weight measures its memory: the number of its readings that still wait for a status, plus batchWeight. A
+	// reading that has its status takes only two bytes, so settledPerWeight such readings count as one.
 	batchWeight, settledPerWeight = 16, 16
-	// Offers are shed while all that wait weigh this much.
+	// New offers are shed while the waiting offers together weigh maxWaiting.
 	maxWaiting = 1 << 21
-	// Readings that are shed because they were held back for too long cost their token nothing, up to freeStaleBytes a second for
-	// all tokens together. A byte of JSON counts as jsonCost of those. Any more count against the token's rate as a fraction of their bytes.
+	// A token is not charged for readings that are shed because its rate limit held them back for too long, up to freeStaleBytes a second for all tokens
+	// together. A byte of JSON counts as jsonCost bytes. Beyond that allowance, the token is charged the readings' bytes divided by staleDiscount.
 	freeStaleBytes, jsonCost = 32 << 20, 4
 	staleDiscount            = 4
 )
 
-// An offer is a stream's batch or an MQTT message, from when it is decoded until it is acknowledged. It belongs to the station's
-// logic from start to complete. Offers are reused, so that a connection makes no garbage.
+// An offer is a stream's batch or an MQTT message, from when it is decoded until it is acknowledged. It belongs to the
+// station's state machine from start to complete. Offers are reused, so that a connection makes no garbage.
 type offer struct {
 	server    *Server
 	principal *access.Principal
@@ -33,10 +33,10 @@ type offer struct {
 	outcome
 
 	size, bytes      int
-	weight, inWindow int  // its part of what waits at the server, and of its stream's window
-	noRoom           bool // its readings are shed, whatever the station has room for
+	weight, inWindow int  // its weight in the server's total, and in its stream's window
+	noRoom           bool // shed its readings, even if the station has room
 
-	// These are methods, bound once.
+	// Method values, bound once so that each use does not allocate.
 	progress func(int)
 	done     func([]reading.Status)
 }
@@ -67,7 +67,7 @@ func (o *offer) free() {
 	offerPool.Put(o)
 }
 
-// start gives the station some readings, which came in so many bytes.
+// start offers the readings to the station, or sheds them. bytes is the size in which they were received.
 func (o *offer) start(now node.Now, readings []reading.Reading, bytes int) {
 	s := o.server
 	if o.conn != nil && o.stream == nil {
@@ -80,7 +80,8 @@ func (o *offer) start(now node.Now, readings []reading.Reading, bytes int) {
 	case len(readings) == 0:
 		o.complete(nil)
 	case o.principal.Limited() && mostlyBefore(readings, s.station.LiveFrom(now)) && o.principal.InputIsScarce():
-		// A token is slowed down by not reading. If its backlog were worked off at its rate, all that is behind it would be late too.
+		// A token's rate is limited by not reading from its connections. If its backlog were worked
+		// off at that rate, the fresh readings behind the backlog would be late too.
 		o.principal.ChargeInput(o.staleCharge(now, bytes) - bytes)
 		o.complete(s.station.Shed(now, readings))
 	case o.noRoom || !s.waiting.take(o.principal, weight):
@@ -91,7 +92,7 @@ func (o *offer) start(now node.Now, readings []reading.Reading, bytes int) {
 	}
 }
 
-// staleCharge returns what a token pays for so many bytes that are shed as too old.
+// staleCharge returns how many bytes a token is charged for a batch of the given size that is shed as too old.
 func (o *offer) staleCharge(now node.Now, bytes int) int {
 	cost := time.Duration(bytes) * time.Second / freeStaleBytes
 	if o.stream == nil {
@@ -115,7 +116,8 @@ func mostlyBefore(readings []reading.Reading, millis int64) bool {
 	return before > len(readings)/2
 }
 
-// lighten keeps a few readings that wait for long, as those of a fast clock do, from taking the room of their whole batch.
+// lighten lowers the offer's weight as its readings get their statuses. Otherwise a few readings that wait
+// for long, such as readings from a fast clock, would hold the room of their whole batch.
 func (o *offer) lighten(waiting int) {
 	if less := o.weight - batchWeight - max(waiting, o.size/settledPerWeight); less > 0 {
 		o.weight -= less

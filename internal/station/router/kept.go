@@ -11,17 +11,18 @@ import (
 	"github.com/gridline/gridline/internal/station/kept"
 )
 
-// Where a late_s can still save them, a router keeps the readings that it had to call unknown, and hands them on once their group
-// can be reached. That is for senders that do not resend. They are also on its disk, though nobody has been told that they are saved.
+// A router keeps the readings that it had to answer with unknown, as long as the city's late_s lets them be saved,
+// and forwards them once their group can be reached. This helps senders that do not resend. The readings are also
+// written to the router's disk, although no sender has been told that they are saved.
 
 const (
-	// MaxKept is how many of those readings are in memory, where they take about 80 bytes each. Any more wait on the disk.
+	// MaxKept is how many kept readings fit in memory, at about 80 bytes each. Further readings wait on the disk.
 	MaxKept = 1 << 20
-	// A group is handed one at first, and after each success so many times more, up to maxHanded at once.
+	// A group is first sent one kept reading, and after each success handedGrowth times as many, up to maxHanded at once.
 	handedGrowth, maxHanded = 16, 4 * fullBatch
 )
 
-// A keptReading is one that the router has failed to hand on.
+// A keptReading is a reading that the router could not forward to its group.
 type keptReading struct {
 	second reading.Second
 	block  packed.Block
@@ -30,16 +31,17 @@ type keptReading struct {
 
 func (k keptReading) hash() uint64 { return maphash.Comparable(shedSeed, k) }
 
-// keptQueue is those of one group.
+// A keptQueue holds one group's kept readings.
 type keptQueue struct {
-	kept    [][]keptReading // by second, oldest first; none is empty
-	handing bool            // some of them are on their way
+	kept    [][]keptReading // one list for each second, oldest first; no list is empty
+	handing bool            // some readings are on their way to the group
 	turn    turn
-	handed  [turns]int // how many the group took last time, in each turn
-	tried   int        // counts the turns of the seconds in between
+	handed  [turns]int // by turn: how many readings the group took last time
+	tried   int        // counts the eachSecond turns, to rotate through the seconds
 }
 
-// The oldest readings go first. But a group refuses those of seconds in doubt, perhaps for hours. So after a refusal others have a turn.
+// A turn says which kept readings are sent next. The oldest go first. But a group refuses the readings of seconds in
+// doubt, perhaps for hours, so after a refusal the newest readings are tried, and then each second in rotation.
 type turn int
 
 const (
@@ -57,7 +59,7 @@ func (q *keptQueue) put(k keptReading) {
 	q.kept[i] = append(q.kept[i], k)
 }
 
-// takeTurn removes and returns the readings that are to be handed on next. It passes over those that are needless.
+// takeTurn removes and returns the readings that are to be sent next. Readings for which needless reports true are dropped.
 func (q *keptQueue) takeTurn(needless func(keptReading) bool) (taken []keptReading) {
 	most, i := min(max(1, q.handed[q.turn]*handedGrowth), maxHanded), 0
 	switch q.turn {
@@ -79,7 +81,7 @@ func (q *keptQueue) takeTurn(needless func(keptReading) bool) (taken []keptReadi
 	return taken
 }
 
-// endTurn is told how many of those the group has taken.
+// endTurn notes how many of the turn's readings the group took, and chooses the next turn.
 func (q *keptQueue) endTurn(handed int) {
 	q.handing, q.handed[q.turn] = false, handed
 	if handed == 0 || q.turn != oldestFirst {
@@ -87,7 +89,7 @@ func (q *keptQueue) endTurn(handed int) {
 	}
 }
 
-// keep adds a reading, unless it has the same already: a sender that resends would otherwise fill the router.
+// keep adds a reading, unless the same reading is kept already: a sender that resends would otherwise fill the router.
 func (r *Router) keep(now node.Now, q *sendQueue, k keptReading) {
 	if _, has := r.kept[k.hash()]; has || !r.mayStillBeSaved(now, k.second) {
 		return
@@ -114,7 +116,7 @@ func (r *Router) hold(q *sendQueue, k keptReading, lot *kept.Lot) {
 	q.put(k)
 }
 
-// noteResent is called when a sender's reading has been saved. A kept copy then only waits to be taken from its queue.
+// noteResent is called when a sender's own resend of a reading has been saved. The kept copy is then dropped when its turn comes.
 func (r *Router) noteResent(k keptReading) {
 	if lot := r.kept[k.hash()]; lot != nil {
 		lot.Done()
@@ -123,7 +125,7 @@ func (r *Router) noteResent(k keptReading) {
 	}
 }
 
-// release forgets a reading that has been taken from its queue, and reports whether it was still to be handed on.
+// release forgets a reading that has been taken from its queue, and reports whether it still had to be forwarded.
 func (r *Router) release(k keptReading) bool {
 	waited := r.kept[k.hash()] != nil
 	r.noteResent(k)
@@ -134,7 +136,7 @@ func (r *Router) release(k keptReading) bool {
 
 func (r *Router) releaseIfResent(k keptReading) bool { return r.kept[k.hash()] == nil && !r.release(k) }
 
-// advanceKept writes the new ones to the disk, and takes up those that are only there as memory allows.
+// advanceKept writes newly kept readings to the disk, and loads readings that are only on the disk, as far as memory allows.
 func (r *Router) advanceKept(now node.Now) {
 	r.Queue.Advance(now, r.KeptInMemory-len(r.kept), func(now node.Now, lot *kept.Lot, readings []kept.Reading, lost int) {
 		r.Counts.NotKept += lost
@@ -153,7 +155,7 @@ func (r *Router) advanceKept(now node.Now) {
 // Kept returns how many readings wait to be handed on.
 func (r *Router) Kept() int { return len(r.kept) - r.keptResent + r.Queue.OnlyOnDisk() }
 
-// handOn puts some of a group's kept readings in batches, if there is room behind what senders have sent.
+// handOn puts some of a group's kept readings into batches, if the senders' fresh readings leave room.
 func (r *Router) handOn(now node.Now, q *sendQueue) {
 	oldest := r.View.City.Schedule.Open(r.Schedule.Clock(now)) - r.View.City.Schedule.Late()
 	for ; len(q.kept) > 0 && q.kept[0][0].second < oldest && r.KnowsTime(now); q.kept = slices.Delete(q.kept, 0, 1) {

@@ -17,14 +17,15 @@ import (
 	"github.com/gridline/gridline/internal/upgrade/format8"
 )
 
-// This file takes in what package format8 has read. Those records are removed once the shards that took them in are committed.
+// This file loads the alerts that 0.9.0 stored, as package format8 decodes them. The old
+// records are removed once the shards that took over their contents are committed.
 
-// leftoversCome is how long the first windows and posts wait for the older episodes that other gateways have in their folders.
+// leftoversCome is how long judging and posting wait for leftovers: older episodes that other gateways still have in their folders.
 const leftoversCome = 5 * time.Second
 
-// An upgrader is what an owner remembers of that.
+// An upgrader is the ruler's state while it loads the alerts of 0.9.0.
 type upgrader struct {
-	leftovers map[string][]byte // records that it has yet to take in
+	leftovers map[string][]byte // records of leftovers that are still to be loaded
 	taken     map[episodeID]bool
 	settlesAt time.Duration // nothing is judged, posted or spilled before then
 	// 0.9.0 left no checkpoint, so nothing says which windows it has judged, and none before the first term counts as missed.
@@ -93,15 +94,16 @@ func (s *shard) upgrade(now node.Now, old format8.AlertShard) {
 			s.loadMatch(savedMatch{subject, &state})
 		}
 		for _, e := range m.Episodes {
-			// Alertmanager takes the resolution of an earlier episode for the end of this one, and must then hear of it again.
+			// Alertmanager takes the resolution of an earlier episode for the end of this episode, so a firing alert must be posted again.
 			e.Unraised = e.Unraised || e.EndMS == 0 && w.format == api.AlertmanagerFormat
 			w.takeEpisode(now, e, subject, 0)
 		}
 	}
 }
 
-// takeEpisode queues what is owed of an episode. One that fires goes on as its query's, unless that has another,
-// or has been judged without it up to a later window. It may have ended in those, and would take the next jam for its own.
+// takeEpisode queues the notifications that an old episode still owes. An episode that is firing continues as its query's
+// alert, unless the query has another alert, or has been judged up to a later window without this episode. The episode may have
+// ended in those windows, and the next jam would be mistaken for it, so it is resolved as superseded.
 func (w *rule) takeEpisode(now node.Now, old format8.AlertEpisode, subject alert.Subject, judgedMS int64) {
 	id := episodeID{w.key, old.Query, old.Alert, old.SinceMS}
 	e := alert.Event{Subject: subject, Alert: old.Alert, SinceMS: old.SinceMS}
@@ -113,7 +115,7 @@ func (w *rule) takeEpisode(now node.Now, old format8.AlertEpisode, subject alert
 	if old.EndMS == 0 && !w.goOnWith(e, judgedMS) {
 		_, x := w.matchOf(e.Query)
 		if w.format == api.AlertmanagerFormat && e.Alert == alert.SpeedAlert && x.Speed.Firing {
-			return // It knows the two as one alert.
+			return // Alertmanager sees the two episodes as one alert.
 		}
 		old.EndMS, old.Reason = max(w.ruler.seen.millis, e.State.EndMS), uint8(alert.Superseded)
 	}
@@ -126,7 +128,8 @@ func (w *rule) takeEpisode(now node.Now, old format8.AlertEpisode, subject alert
 	}
 }
 
-// goOnWith makes an alert that fires its match's own, and reports whether it could. A selector's matches share theirs for missing data.
+// goOnWith makes a firing alert the current alert of its query, and reports whether it could. The queries of a
+// selector share one alert for missing data, so such an alert cannot be continued for them.
 func (w *rule) goOnWith(e alert.Event, judgedMS int64) bool {
 	_, x := w.matchOf(e.Query)
 	episode := alert.Episode{SinceMS: e.SinceMS, Firing: true}
@@ -145,7 +148,7 @@ func (w *rule) goOnWith(e alert.Event, judgedMS int64) bool {
 	return x.Speed == episode
 }
 
-// takeLeftovers takes in what gateways had in their folders.
+// takeLeftovers loads the episodes that gateways had in their folders.
 func (r *Ruler) takeLeftovers(now node.Now) {
 	for _, key := range slices.Sorted(maps.Keys(r.leftovers)) {
 		if r.term == 0 || r.queued > r.room()/2 {
@@ -168,7 +171,7 @@ func (r *Ruler) takeLeftovers(now node.Now) {
 	}
 }
 
-// takeAll puts episodes among those that wait, in the order of their starts. It returns the versions of the shards that have them.
+// takeAll queues old episodes among the waiting notifications, in order of their starts. It returns the version of each shard that will include them.
 func (w *rule) takeAll(now node.Now, episodes []format8.AlertEpisode) map[*shard]int64 {
 	slices.SortStableFunc(episodes, func(a, b format8.AlertEpisode) int { return cmp.Compare(b.SinceMS, a.SinceMS) }) // Only the newest can go on.
 	for _, e := range episodes {
