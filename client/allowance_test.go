@@ -36,7 +36,8 @@ func TestAWaitForAStationsRoundIsNotTakenForANarrowUplink(t *testing.T) {
 			s.lock()
 			defer s.unlock()
 			u := s.own.uplinkOf(s.own.links[0])
-			if s.own.fit(u, firstOnTheWay, c.roundTrip+c.commit); u.limit <= firstOnTheWay {
+			s.own.fit(u, firstOnTheWay, c.roundTrip+c.commit)
+			if u.limit <= firstOnTheWay {
 				t.Errorf("the limit has gone from %d to %d", firstOnTheWay, u.limit)
 			}
 		})

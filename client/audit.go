@@ -37,7 +37,8 @@ func (c *Client) Audit(ctx context.Context, s AuditSearch) iter.Seq2[api.AuditEn
 				return
 			}
 			for _, e := range page.Entries {
-				if v.Set("after", fmt.Sprint(e.Number)); !yield(e, nil) {
+				v.Set("after", fmt.Sprint(e.Number))
+				if !yield(e, nil) {
 					return
 				}
 			}

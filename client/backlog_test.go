@@ -99,7 +99,8 @@ func TestASenderThatHoldsTooMuchGivesUpTheOldest(t *testing.T) {
 	givenUp := make(chan int, 4)
 	for i := range 4 {
 		sender.Submit(liveReadings(10), func(statuses []client.ReadingStatus) {
-			if givenUp <- i; statuses[0] != client.Shed {
+			givenUp <- i
+			if statuses[0] != client.Shed {
 				t.Errorf("a reading that was never sent is %v", statuses[0])
 			}
 		})

@@ -156,7 +156,8 @@ func (r *route) trySend(now time.Time, a *attempt) bool {
 	for link != nil && r.hasRoom(now, a, link) {
 		size := len(a.indexes)
 		if a.newest < r.liveFrom(now) {
-			if r.pingIfDue(link); !link.uplink.hasRoom() {
+			r.pingIfDue(link)
+			if !link.uplink.hasRoom() {
 				break
 			}
 			size = min(size, link.uplink.nextSize())
@@ -168,7 +169,8 @@ func (r *route) trySend(now time.Time, a *attempt) bool {
 			return r.write(now, a, link)
 		}
 		first := *a
-		if first.narrow(a.indexes[:size]); !r.write(now, &first, link) {
+		first.narrow(a.indexes[:size])
+		if !r.write(now, &first, link) {
 			break
 		}
 		a.attempts++
@@ -208,7 +210,8 @@ func (r *route) write(now time.Time, a *attempt, link *stationLink) bool {
 		}
 		r.acknowledged(a, link, statuses, charged, stream.Err() != nil)
 		r.hangUpIfDismissed(link)
-		if r.noteArrival(uplink, sent); reopened {
+		r.noteArrival(uplink, sent)
+		if reopened {
 			r.sendWaiting()
 		}
 	})
@@ -373,7 +376,8 @@ func (b *retryBudget) earn(now time.Time, readings int, refund bool) {
 }
 
 func (b *retryBudget) spend(now time.Time, readings int, free bool) bool {
-	switch b.fade(now); {
+	b.fade(now)
+	switch {
 	case b.readings >= float64(readings):
 		b.readings -= float64(readings)
 	case free && b.freeAt.Sub(now) < time.Second:

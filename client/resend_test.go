@@ -42,7 +42,8 @@ func TestAResendDoesNotWaitBehindALaterBacklog(t *testing.T) {
 	}
 	unknown := old(now.Add(-time.Second), Unknown)
 	s.retry(now, unknown, nil, false)
-	if s.sendWaiting(); len(s.waiting) != 4 || s.waiting[0].submission != unknown.submission {
+	s.sendWaiting()
+	if len(s.waiting) != 4 || s.waiting[0].submission != unknown.submission {
 		t.Errorf("it is not the first of the %d that wait", len(s.waiting))
 	}
 }
@@ -65,7 +66,8 @@ func TestEarlyReplacesUnknownOnlyAfterAMinuteIfTheReadingSeemsTimely(t *testing.
 	for ago, want := range map[time.Duration]ReadingStatus{0: Unknown, 61 * time.Second: Early} {
 		began := time.Now().Add(-ago)
 		a := newAttempt(&submission{readings: []Reading{{Time: began.UnixMilli()}}, statuses: []ReadingStatus{Unknown}, began: began}, []int32{0})
-		if a.record([]ReadingStatus{Early}); a.statuses[0] != want {
+		a.record([]ReadingStatus{Early})
+		if a.statuses[0] != want {
 			t.Errorf("after %v it is %v", ago, a.statuses[0])
 		}
 	}

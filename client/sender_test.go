@@ -235,7 +235,8 @@ func TestTheAckOfASlowStationCountsAfterItsReadingsWentElsewhereToo(t *testing.T
 	}
 	slow.mu.Unlock()
 	status := <-settled
-	if sender.Close(); status != client.Saved || len(settled) > 0 {
+	sender.Close()
+	if status != client.Saved || len(settled) > 0 {
 		t.Errorf("got %v, and then %d more", status, len(settled))
 	}
 }

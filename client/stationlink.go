@@ -66,7 +66,8 @@ func (r *route) pick(now time.Time, notAt *stationLink) *stationLink {
 		l.dismissed = false
 		switch {
 		case !l.isConnected():
-			if r.dial(now, l); l.dialling && l.failure == nil && now.Sub(l.dialledAt) < dialPatience {
+			r.dial(now, l)
+			if l.dialling && l.failure == nil && now.Sub(l.dialledAt) < dialPatience {
 				candidates++
 			}
 		case l == notAt:

@@ -236,7 +236,8 @@ func (s *Subscription) reconnect() error {
 		if final(err) && !notFound && StatusOf(err) != http.StatusTooManyRequests && (refusals == 0 || refusals == len(gateways)) {
 			return err
 		}
-		if s.moved(s.at, err); tries%len(gateways) == 0 {
+		s.moved(s.at, err)
+		if tries%len(gateways) == 0 {
 			s.pause()
 			limit = min(2*limit, s.client.options.Timeout)
 		}
@@ -319,7 +320,8 @@ func (s *Subscription) connect(gatewayURL string, limit time.Duration, unlessIso
 	l.watchdog = &watchdog{heard: &s.client.heard[at], giveUp: func() { cancel(errSilent) }}
 	l.watchdog.start(0, limit)
 	reply, err := s.client.request(ctx, http.MethodPost, gatewayURL+"/v1/answers", body, "zstd")
-	if l.watchdog.stop(err == nil); err != nil {
+	l.watchdog.stop(err == nil)
+	if err != nil {
 		cancel(nil)
 		overLimit := StatusOf(err) == http.StatusRequestEntityTooLarge || StatusOf(err) == http.StatusTooManyRequests
 		if overLimit && l.positioned && len(s.parser.queries)+len(s.options.AfterMSOf) > 0 {

@@ -41,7 +41,8 @@ func (w *watchdog) stop(heard bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.waiting = false
-	if w.timer.Stop(); heard {
+	w.timer.Stop()
+	if heard {
 		w.heard.Add(1)
 	}
 }

@@ -11,9 +11,9 @@ import (
 	"testing"
 )
 
-// hiddenAssignments finds each if or switch whose header changes an existing variable, which a reader takes for a mere test.
-// The idiom `if v, err = f(); err != nil` is allowed.
-func hiddenAssignments(file *ast.File) (found []token.Pos) {
+// hiddenEffects finds each if or switch whose header changes an existing variable or makes a call for its effect,
+// which a reader takes for a mere test. The idiom `if v, err = f(); err != nil` is allowed.
+func hiddenEffects(file *ast.File) (found []token.Pos) {
 	for node := range ast.Preorder(file) {
 		var header ast.Stmt
 		switch node := node.(type) {
@@ -25,7 +25,7 @@ func hiddenAssignments(file *ast.File) (found []token.Pos) {
 			header = node.Init
 		}
 		switch header := header.(type) {
-		case *ast.IncDecStmt:
+		case *ast.IncDecStmt, *ast.ExprStmt, *ast.SendStmt:
 			found = append(found, header.Pos())
 		case *ast.AssignStmt:
 			if header.Tok != token.DEFINE && !slices.ContainsFunc(header.Lhs, namesAnError) {
@@ -44,7 +44,7 @@ func namesAnError(variable ast.Expr) bool {
 	return ok && (name.Name == "err" || strings.HasSuffix(name.Name, "Err"))
 }
 
-func TestNoConditionHidesAnAssignment(t *testing.T) {
+func TestNoConditionHidesASideEffect(t *testing.T) {
 	files := token.NewFileSet()
 	for _, folder := range []string{"api", "client", "cmd", "internal", "peers", "web"} {
 		err := filepath.WalkDir(filepath.Join("..", folder), func(path string, _ fs.DirEntry, err error) error {
@@ -55,8 +55,8 @@ func TestNoConditionHidesAnAssignment(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			for _, at := range hiddenAssignments(file) {
-				t.Errorf("%s: put this assignment on a line of its own", files.Position(at))
+			for _, at := range hiddenEffects(file) {
+				t.Errorf("%s: put this statement on a line of its own", files.Position(at))
 			}
 			return nil
 		})
@@ -66,13 +66,15 @@ func TestNoConditionHidesAnAssignment(t *testing.T) {
 	}
 }
 
-func TestHiddenAssignmentsAreToldFromDeclarationsAndErrors(t *testing.T) {
+func TestHiddenEffectsAreToldFromDeclarationsAndErrors(t *testing.T) {
 	for statement, want := range map[string]int{
 		"if t.done = true; t.ready {}":      1,
 		"if n++; n > 3 {}":                  1,
 		"if a {} else if n += 2; n > 3 {}":  1,
 		"if v, ok = m[k]; ok {}":            1,
 		"if n = 0; err != nil {}":           1,
+		"if s.close(); s.ready {}":          1,
+		"if c <- 1; ready {}":               1,
 		"switch n = f(); n {}":              1,
 		"switch v = f(); v.(type) {}":       1,
 		"go func() { if n--; n == 0 {} }()": 1,
@@ -85,8 +87,8 @@ func TestHiddenAssignmentsAreToldFromDeclarationsAndErrors(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := len(hiddenAssignments(file)); got != want {
-			t.Errorf("found %d hidden assignments in %q, want %d", got, statement, want)
+		if got := len(hiddenEffects(file)); got != want {
+			t.Errorf("found %d hidden effects in %q, want %d", got, statement, want)
 		}
 	}
 }

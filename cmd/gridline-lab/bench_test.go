@@ -40,7 +40,8 @@ func TestBenchFindsEveryAnswerOfATownRight(t *testing.T) {
 	var report bench.Report
 	run := harness.Launch(t, "bench --json --dir "+t.TempDir()+smallCity+briefLoad)
 	run.LastLine(t, &report)
-	if checkReport(t, &report); report.Outcomes.Readings != 20_000 || report.Void == run.ProcessState.Success() {
+	checkReport(t, &report)
+	if report.Outcomes.Readings != 20_000 || report.Void == run.ProcessState.Success() {
 		t.Errorf("%d readings; void is %v, with %v", report.Outcomes.Readings, report.Void, run.ProcessState)
 	}
 }
@@ -50,7 +51,8 @@ func TestBenchChecksTheRoadsOfACountryWhileSomeAreReplaced(t *testing.T) {
 	t.Parallel()
 	var report bench.Report
 	harness.Launch(t, "bench --json --profile country --refresh 2s --window 1m --replace-at 2 --dir "+t.TempDir()+smallCity+briefLoad).LastLine(t, &report)
-	if checkReport(t, &report); report.RoadLatency.Count < 2*27 || report.RegisterS == 0 || report.ReplaceS == 0 {
+	checkReport(t, &report)
+	if report.RoadLatency.Count < 2*27 || report.RegisterS == 0 || report.ReplaceS == 0 {
 		t.Errorf("roads had %+v, and took %+v", report.RoadLatency, report.Bulk)
 	}
 }
@@ -70,11 +72,13 @@ func TestPartsOfARunCombineIntoOneReport(t *testing.T) {
 	}
 	var report bench.Report
 	harness.Launch(t, fmt.Sprintf("bench combine --json --city %s %s/0 %[2]s/1 %[2]s/nodes", tc.CityFile, records)).LastLine(t, &report)
-	if checkReport(t, &report); report.Parts != 2 || report.Outcomes.Readings <= 2000 {
+	checkReport(t, &report)
+	if report.Parts != 2 || report.Outcomes.Readings <= 2000 {
 		t.Errorf("%d parts sent %d readings, with a surge", report.Parts, report.Outcomes.Readings)
 	}
 	short := harness.Launch(t, fmt.Sprintf("bench combine --json --city %s %s/0", tc.CityFile, records))
-	if <-short.Ended; !strings.Contains(short.Errors.String(), "1 of 2 records are missing") || !strings.Contains(short.Errors.String(), " 0 wrong") {
+	<-short.Ended
+	if !strings.Contains(short.Errors.String(), "1 of 2 records are missing") || !strings.Contains(short.Errors.String(), " 0 wrong") {
 		t.Errorf("without one part's record:\n%s", short.Errors.String())
 	}
 }

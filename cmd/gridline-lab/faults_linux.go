@@ -39,7 +39,8 @@ func (c *faultsCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if report.Print(o.Progress); c.JSON {
+	report.Print(o.Progress)
+	if c.JSON {
 		err = json.NewEncoder(os.Stdout).Encode(report)
 	}
 	if report.Wrong > 0 {

@@ -225,7 +225,8 @@ func (v *accessTest) tryRevoking(t *testing.T) {
 			}
 		})
 	}
-	if asking.Wait(); ctx.Err() != nil {
+	asking.Wait()
+	if ctx.Err() != nil {
 		t.Error("some node still takes the token")
 	}
 	if listed := harness.Launch(t, "token list --json --dir "+v.Dir).MustSucceed(t); bytes.Contains(listed, []byte("doomed")) || !bytes.Contains(listed, []byte("only-read")) {

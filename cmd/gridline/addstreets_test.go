@@ -88,7 +88,8 @@ func TestAStreetBesideAMotorwayHasItsOwnSpeedsOrSaysThatItCannot(t *testing.T) {
 	if said := run("query add-streets"); !strings.Contains(said, "there already") || figures() != "1 7 [{5.56 1 1 1}] []" {
 		t.Errorf("after its limit was corrected the command said %s, and left %s", said, figures())
 	}
-	if run("network put city"); figures() != "1 7 [{8.33 0 0 0}] []" {
+	run("network put city")
+	if figures() != "1 7 [{8.33 0 0 0}] []" {
 		t.Errorf("with the extract's limit it has %s", figures())
 	}
 

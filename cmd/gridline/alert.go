@@ -314,7 +314,8 @@ func (c *alertShowCommand) Run(ctx context.Context, apiClient *client.Client) er
 		return err
 	}
 	return c.print(a, func(w *tabwriter.Writer) {
-		if c.alertTable(w, a); len(a.Queries) > 0 {
+		c.alertTable(w, a)
+		if len(a.Queries) > 0 {
 			fmt.Fprintln(w, "\nQUERY\tSTATE")
 		}
 		for _, q := range a.Queries {

@@ -64,7 +64,8 @@ func (c *applyCommand) Run(ctx context.Context) error {
 	}
 	done := showWaiting("Applying")
 	told.Refused, err = plan.Apply(ctx, apiClient)
-	if done(); err != nil {
+	done()
+	if err != nil {
 		return fmt.Errorf("%w; apply again to do the rest", err)
 	}
 	told.Applied = true

@@ -66,7 +66,8 @@ func (d desk) has(firstGeneration uint64, quantile float64) {
 	d.t.Helper()
 	q := d.query("q")
 	r, err := d.Connect(d.t).Alert(d.t.Context(), "r")
-	if check(d.t, err); q.FirstGeneration != firstGeneration || len(q.Quantiles) != 1 || q.Quantiles[0] != quantile || r.Quantile != quantile {
+	check(d.t, err)
+	if q.FirstGeneration != firstGeneration || len(q.Quantiles) != 1 || q.Quantiles[0] != quantile || r.Quantile != quantile {
 		d.t.Fatalf("want history %d and quantile %v, got %d and %v, with the rule on %v", firstGeneration, quantile, q.FirstGeneration, q.Quantiles, r.Quantile)
 	}
 }
@@ -117,7 +118,8 @@ func TestARestoreGoesOnPastWhatIsRefused(t *testing.T) {
 	d.run("alert rm r")
 	d.refuses("restore "+backup+team, `"theirs" was made with another token`)
 	d.has(d.query("q").FirstGeneration, 0.5)
-	if d.refuses("restore --replace "+backup, "min_cuont"); d.query("edited").MinCount != 7 {
+	d.refuses("restore --replace "+backup, "min_cuont")
+	if d.query("edited").MinCount != 7 {
 		t.Error("a misspelt field was taken for one that is left out")
 	}
 }
@@ -156,12 +158,14 @@ func TestWhatTheArchivesSettingsMakeOfAQueryIsNoDifference(t *testing.T) {
 	d.run(apply + team)
 	d.run(apply)
 	d.run("query change q --name renamed")
-	if d.has(first.FirstGeneration, 0.5); d.query("q").MinCount != 30 {
+	d.has(first.FirstGeneration, 0.5)
+	if d.query("q").MinCount != 30 {
 		t.Error("its min_count has changed")
 	}
 
 	for _, asked := range []uint64{20, 5} { // the floor is not for administrators
-		if d.run("apply --yes -f " + d.files(0.5, fmt.Sprintf(`"epsilon": 0.01, "min_count": %d`, asked))); d.query("q").MinCount != asked {
+		d.run("apply --yes -f " + d.files(0.5, fmt.Sprintf(`"epsilon": 0.01, "min_count": %d`, asked)))
+		if d.query("q").MinCount != asked {
 			t.Errorf("the files have min_count %d, and the cluster %d", asked, d.query("q").MinCount)
 		}
 	}
@@ -209,18 +213,21 @@ func TestABackupOfAnotherClusterIsSetAsideAndRestoredWithThisOnesGrace(t *testin
 		t.Fatalf("the backups are %v", kept)
 	}
 	for range 2 {
-		if d.run("restore --no-history " + kept[0]); d.query("q").GraceMS != wanted+300 {
+		d.run("restore --no-history " + kept[0])
+		if d.query("q").GraceMS != wanted+300 {
 			t.Errorf("a grace of %d ms became %d", wanted, d.query("q").GraceMS)
 		}
 	}
 	dumped := t.TempDir()
-	if d.run("dump " + dumped); !strings.Contains(readText(t, filepath.Join(dumped, "queries.json")), `"late_s": 5}`) {
+	d.run("dump " + dumped)
+	if !strings.Contains(readText(t, filepath.Join(dumped, "queries.json")), `"late_s": 5}`) {
 		t.Error("the dump does not say which late_s its query needs")
 	}
 	patient := graces[0].GraceMS + 60_000
 	queries, err = os.ReadFile(d.files(0.5, fmt.Sprintf(`"epsilon": 0, "grace_ms": %d`, patient)))
 	check(t, err)
-	if d.run("apply --yes -f " + d.write(`{"late_s": 60, `+string(queries[1:]))); d.query("q").GraceMS != patient {
+	d.run("apply --yes -f " + d.write(`{"late_s": 60, `+string(queries[1:])))
+	if d.query("q").GraceMS != patient {
 		t.Error("apply has not raised late_s for its query")
 	}
 }

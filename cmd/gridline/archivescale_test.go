@@ -173,7 +173,8 @@ func BenchmarkArchiveReads(b *testing.B) {
 		must(0, buckets.CreateBucket("traffic"))
 		s3 := gofakes3.New(buckets).Server()
 		server := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if requests.Add(1); slow.Load() {
+			requests.Add(1)
+			if slow.Load() {
 				time.Sleep(*archiveBucket)
 			}
 			s3.ServeHTTP(w, r)

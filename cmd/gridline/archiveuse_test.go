@@ -65,7 +65,8 @@ func TestImportedReadingsCountOnceInQuestionsAndOutliveTheirCluster(t *testing.T
 	o.says("history import "+yesterday, "of which 0 are new")
 	for _, useless := range []string{o.file(10), o.file(10, [2]int{90_000, 90_100})} {
 		refused := harness.Launch(t, "history import "+useless+" --covers 3d..2d --tz UTC --dir "+o.Dir)
-		if <-refused.Ended; refused.ProcessState.Success() || !refused.HasSaid("nothing was imported") {
+		<-refused.Ended
+		if refused.ProcessState.Success() || !refused.HasSaid("nothing was imported") {
 			t.Errorf("a file with no row of the period that it covers gives: %s", &refused.Errors)
 		}
 	}

@@ -73,7 +73,8 @@ func (c *queryAskCommand) Run(ctx context.Context, line *kong.Context, apiClient
 	}
 	done := showWaiting("Fetching the saved readings")
 	a, err := apiClient.Ask(ctx, question)
-	if done(); err != nil {
+	done()
+	if err != nil {
 		return err
 	}
 	return c.say(a, "%s to %s  %s", timeOfDay(a.StartMS), timeOfDay(a.EndMS), c.describe(&a))
@@ -99,7 +100,8 @@ func (c *queryAskCommand) checkFlags(line *kong.Context) error {
 func (c *queryAskCommand) askAboutSegments(ctx context.Context, apiClient *client.Client, q api.Question) error {
 	done := showWaiting("Matching the saved readings")
 	answers, err := apiClient.AskPeriod(ctx, q, nil)
-	if done(); err != nil {
+	done()
+	if err != nil {
 		return err
 	}
 	places, err := c.placesOf(ctx, apiClient, q)
@@ -174,7 +176,8 @@ func (c *queryAskCommand) askAboutPeriod(ctx context.Context, apiClient *client.
 		answers, err = apiClient.AskPeriod(ctx, q, func(share float64) { bar.show((float64(i) + share) / float64(len(parts))) })
 		r.eachSelected(answers, t.collect(&all))
 	}
-	if bar.end(); ctx.Err() != nil {
+	bar.end()
+	if ctx.Err() != nil {
 		return errors.New("the question was cancelled")
 	} else if err != nil {
 		return err

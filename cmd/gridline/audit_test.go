@@ -65,7 +65,8 @@ func TestEveryChangeIsAuditedOnceThroughALeadersDeath(t *testing.T) {
 	if got := strings.Join(slices.Compact(story), ", "); got != "(root) token.create, roads query.create, roads history.import, roads group.mask, roads token.delete" {
 		t.Errorf("the log tells of %s", got)
 	}
-	if slices.Sort(created); len(created) != writers*each || len(slices.Compact(created)) != writers*each {
+	slices.Sort(created)
+	if len(created) != writers*each || len(slices.Compact(created)) != writers*each {
 		t.Errorf("the log has the queries %s", created)
 	}
 	if table := string(c.Command("audit --subject 0-0 --action history --by roads --from 24h").MustSucceed(t)); !strings.Contains(table, "0-0: 25 bins, for 25 queries in all") || strings.Contains(table, "query.") {
@@ -89,7 +90,8 @@ func TestTheAuditLogIsCopiedToTheStoreOfHistory(t *testing.T) {
 	c.Kill(c.AwaitStatus("a coordinator leads", func(s api.Status) bool { return s.Leader != "" }).Leader)
 	var last int64
 	for e, err := range c.Gateways.Audit(t.Context(), client.AuditSearch{Subject: "all"}) {
-		if check(t, err); e.Number != last+1 {
+		check(t, err)
+		if e.Number != last+1 {
 			t.Fatalf("entry %d follows %d", e.Number, last)
 		}
 		last = e.Number

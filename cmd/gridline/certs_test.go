@@ -43,7 +43,8 @@ func greet(t *testing.T, n cluster.Node, security *tls.Config, name string) {
 	conn, err := net.Dial("tcp", flagOf(n, "--listen"))
 	check(t, err)
 	defer conn.Close()
-	if conn.SetDeadline(time.Now().Add(harness.Timeout)); security != nil {
+	conn.SetDeadline(time.Now().Add(harness.Timeout))
+	if security != nil {
 		conn = tls.Client(conn, security)
 	}
 	greeting := append(binary.LittleEndian.AppendUint64(append([]byte("gridline"), wire.Version, byte(len(name))), 1), name...)

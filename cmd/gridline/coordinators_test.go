@@ -193,7 +193,8 @@ func saveAndCount(t *testing.T, tc *harness.Cluster, station string) {
 	check(t, err)
 	defer answers.Close()
 	a, err := answers.Next()
-	if check(t, err); a.Status != api.OK || int(a.Count) != len(saved) {
+	check(t, err)
+	if a.Status != api.OK || int(a.Count) != len(saved) {
 		t.Errorf("%d readings were saved, and the answer is %+v", len(saved), a)
 	}
 }

@@ -53,7 +53,8 @@ func TestDemosDoNotGetInEachOthersWayAndLeaveNothing(t *testing.T) {
 	for _, demo := range []*harness.Launcher{beside, startDemo(t, dir, dir)} {
 		demo.Process.Signal(syscall.SIGINT)
 		var told serving
-		if demo.LastLine(t, &told); !demo.ProcessState.Success() || told.Dir != demo.Dir || !strings.HasPrefix(told.Page, demo.API[0]) {
+		demo.LastLine(t, &told)
+		if !demo.ProcessState.Success() || told.Dir != demo.Dir || !strings.HasPrefix(told.Page, demo.API[0]) {
 			t.Errorf("the demo in %s ended with %v, having said %+v", demo.Dir, demo.ProcessState, told)
 		}
 		for _, n := range demo.Nodes {
@@ -109,7 +110,8 @@ func TestAnOrdinaryClusterHasThePageButNoControls(t *testing.T) {
 			request.Header.Set("Authorization", "Bearer "+r.Token)
 			response, err := http.DefaultClient.Do(request)
 			check(t, err)
-			if response.Body.Close(); response.StatusCode != want {
+			response.Body.Close()
+			if response.StatusCode != want {
 				t.Errorf("%s: got %s, want %d", route, response.Status, want)
 			}
 		}

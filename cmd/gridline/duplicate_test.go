@@ -39,7 +39,8 @@ func TestASupersededMergerOrGatewayStopsAndNoWindowIsMissed(t *testing.T) {
 	tc.Await("a node that died to be restarted", func() bool { return tc.Running("gateway-0") })
 	tc.AwaitAnswers()
 	stop()
-	if supervising.Wait(); tc.Running("merger-0") || tc.Running("gateway-1") {
+	supervising.Wait()
+	if tc.Running("merger-0") || tc.Running("gateway-1") {
 		t.Error("the supervisor restarted a superseded node")
 	}
 

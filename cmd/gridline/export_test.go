@@ -47,7 +47,8 @@ func windowEnds(path string) (ends []time.Time) {
 // mustFail waits for a program that must fail, and returns what it said.
 func mustFail(t *testing.T, p *harness.Program) string {
 	t.Helper()
-	if <-p.Ended; p.ProcessState.Success() {
+	<-p.Ended
+	if p.ProcessState.Success() {
 		t.Fatalf("%v was not refused", p.Args[1:])
 	}
 	return p.Errors.String()
@@ -125,7 +126,8 @@ func TestAResumedExportStartsAQueryWithoutRowsWhereItsWindowsWereDue(t *testing.
 func TestAnExportIsResumedThoughOneOfItsQueriesIsDeleted(t *testing.T) {
 	gateway := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var asked api.WatchRequest
-		if json.NewDecoder(r.Body).Decode(&asked); asked.LastEventID == "" && strings.Join(asked.Queries, "") != "kept" {
+		json.NewDecoder(r.Body).Decode(&asked)
+		if asked.LastEventID == "" && strings.Join(asked.Queries, "") != "kept" {
 			w.WriteHeader(http.StatusNotFound)
 			fmt.Fprint(w, `{"detail":"there is no such query"}`)
 			return

@@ -32,7 +32,8 @@ func (c *exportCommand) toKafka(ctx context.Context) error {
 	}
 	done := showWaiting("Reading where the topic ends")
 	latest, since, err := sink.Latest(ctx, created)
-	if done(); err != nil {
+	done()
+	if err != nil {
 		return fmt.Errorf("--topic %s: %w", c.Topic, err)
 	}
 	if !since.IsZero() {

@@ -58,7 +58,8 @@ func TestAPowerCutJustAfterAVoteLeavesNoTrap(t *testing.T) {
 	before := vote()
 	restartEach(t, tc, coordinatorNames...)
 	for deadline := time.Now().Add(harness.Timeout); vote() == before; {
-		if time.Sleep(200 * time.Microsecond); time.Now().After(deadline) {
+		time.Sleep(200 * time.Microsecond)
+		if time.Now().After(deadline) {
 			t.Fatal("it has not voted")
 		}
 	}

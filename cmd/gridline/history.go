@@ -336,7 +336,8 @@ type historyRemoveCommand struct {
 func (c *historyRemoveCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	done := showWaiting("Removing its bins")
 	err := apiClient.RemoveHistory(ctx, c.ID, c.Generation)
-	if done(); err != nil {
+	done()
+	if err != nil {
 		return err
 	}
 	return c.say(map[string]any{"removed": c.ID, "generation": c.Generation}, "Removed the history of %s, generation %d.", c.ID, c.Generation)

@@ -68,7 +68,8 @@ func TestHistoryOutlastsAFailingStoreACrashAChangeAndADeletion(t *testing.T) {
 	c.CheckAnswers()
 
 	refused := func(status int, err error) {
-		if t.Helper(); client.StatusOf(err) != status {
+		t.Helper()
+		if client.StatusOf(err) != status {
 			t.Errorf("want %d, not %v", status, err)
 		}
 	}

@@ -198,7 +198,8 @@ func TestAPeriodIsInTheChosenZoneAndHasWholeSteps(t *testing.T) {
 	f := periodFlags{stepFlags: stepFlags{Step: 1800, Hours: "1-2", zoneFlag: zoneFlag{TZ: "Europe/London"}}}
 	r, err := f.request(period.From, period.To, 300)
 	midnight := time.Date(2020, 3, 29, 0, 0, 0, 0, time.UTC) // the clocks go forward an hour later
-	if check(t, err); r.FromMS != midnight.UnixMilli() || r.ToMS != midnight.Add(150*time.Minute).UnixMilli() || r.TZ != f.TZ {
+	check(t, err)
+	if r.FromMS != midnight.UnixMilli() || r.ToMS != midnight.Add(150*time.Minute).UnixMilli() || r.TZ != f.TZ {
 		t.Errorf("%+v", r)
 	}
 }
@@ -237,7 +238,8 @@ func TestTheHistoryCommandWorksOnABucket(t *testing.T) {
 	check(t, os.WriteFile(vendor, fmt.Appendf(nil, "unit;time;lon;lat;speed\na;%s;%f;%f;10\n", time.UnixMilli(first.FromMS).In(time.FixedZone("", 9*3600)).Format(time.DateTime), lon, lat), 0o600))
 	time.Sleep(time.Until(time.UnixMilli(first.ToMS).Add(5 * time.Second))) // a younger bin may not have ended by the cluster's clock
 	refused := harness.Launch(t, "history import "+vendor+" --columns vehicle=unit --speed-unit mph --tz Asia/Tokyo --dir "+up.Dir)
-	if <-refused.Ended; refused.ProcessState.Success() || !refused.HasSaid("nothing was imported; 1 readings were not used") {
+	<-refused.Ended
+	if refused.ProcessState.Success() || !refused.HasSaid("nothing was imported; 1 readings were not used") {
 		t.Errorf("an import to a bin that is recorded said: %s", &refused.Errors)
 	}
 

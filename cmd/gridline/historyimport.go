@@ -88,7 +88,8 @@ func (c *historyImportCommand) Run(ctx context.Context, apiClient *client.Client
 	if im.Usable() {
 		bar = newProgressBar("Importing")
 		report.Result, err = im.Send(ctx, client.Batches{Client: apiClient}, bar.show)
-		if bar.end(); err != nil {
+		bar.end()
+		if err != nil {
 			return err
 		}
 	}
@@ -160,7 +161,8 @@ func (c *historyImportCommand) goesToArchive(ctx context.Context, archive client
 }
 
 func (r *importReport) describe(w *tabwriter.Writer, zone *time.Location) {
-	if r.Describe(w); r.archivedAny() {
+	r.Describe(w)
+	if r.archivedAny() {
 		fmt.Fprintf(w, "The archive has %d of the readings, of which %d are new to it.\n", r.Archive.Readings, r.Archive.Readings-r.Archive.ImportedBefore)
 	}
 	if r.TooOldToArchive > 0 {
@@ -213,7 +215,8 @@ func (r *importReport) shortfall() error {
 	var problems []string
 	some := func(ids []string) string {
 		const mostNamed = 3
-		if slices.Sort(ids); len(ids) > mostNamed {
+		slices.Sort(ids)
+		if len(ids) > mostNamed {
 			return fmt.Sprintf("%s and %d more", strings.Join(ids[:mostNamed], ", "), len(ids)-mostNamed)
 		}
 		return strings.Join(ids, ", ")

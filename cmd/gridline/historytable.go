@@ -248,7 +248,8 @@ func (t *historyTable) setLacks(steps ...*step) {
 			t.set([...]string{"refused", "silent_stations", "without_heading", "without_class", "without_tag"}[i], n)
 		}
 	}
-	if slices.Sort(doubts); len(doubts) > 0 {
+	slices.Sort(doubts)
+	if len(doubts) > 0 {
 		t.set("doubt", strings.Join(slices.Compact(doubts), " "))
 	}
 }
@@ -322,7 +323,8 @@ func (t *historyTable) setBand(column string, value, low, high float64, unit str
 	}
 	switch {
 	case t.Out != "":
-		if inFile("_", math.Round, value); !math.IsNaN(low) {
+		inFile("_", math.Round, value)
+		if !math.IsNaN(low) {
 			inFile("_low_", math.Floor, low)
 			inFile("_high_", math.Ceil, high)
 		}
@@ -348,7 +350,8 @@ func (f *periodFlags) output(t *historyTable, v any) error {
 	}
 	done := showWaiting("Writing " + f.Out)
 	err = errors.Join(write(file), file.Close())
-	if done(); err != nil {
+	done()
+	if err != nil {
 		return err
 	}
 	return f.say(map[string]any{"file": f.Out, "rows": t.rows}, "Wrote %d rows to %s.%s", t.rows, f.Out, strings.Join(append([]string{""}, t.notes...), "\n"))

@@ -214,7 +214,8 @@ func TestGatewaysKeepNoMoreAnswersThanTheyHaveMemoryFor(t *testing.T) {
 	accepted, err := s.offer(300, func(int) api.Query {
 		return api.Query{Area: s.corner(1), Quantiles: slices.Repeat([]float64{0.5}, 128), PatienceS: new(3600.0), Epsilon: 0.5}
 	})
-	if s.wantRefusal(err, http.StatusTooManyRequests, "gateways are short of memory"); accepted == 0 {
+	s.wantRefusal(err, http.StatusTooManyRequests, "gateways are short of memory")
+	if accepted == 0 {
 		t.Error("none was accepted")
 	}
 	s.Kill("gateway-0")

@@ -71,7 +71,8 @@ func TestAnExtractBecomesACityWhoseStreetsHaveAnswers(t *testing.T) {
 func mustRefuse(t *testing.T, command, saying string) {
 	t.Helper()
 	p := harness.Launch(t, command)
-	if <-p.Ended; p.ProcessState.Success() || !p.HasSaid(saying) {
+	<-p.Ended
+	if p.ProcessState.Success() || !p.HasSaid(saying) {
 		t.Errorf("%s ended with %v, and did not say %q", command, p.ProcessState, saying)
 	}
 }

@@ -214,7 +214,8 @@ func (f *feed) tryCrashes(t *testing.T) {
 	t.Logf("%d readings", f.produced.Load())
 
 	f.source("--name second")
-	if <-second.Ended; !second.HasSaid("give each its own --name") {
+	<-second.Ended
+	if !second.HasSaid("give each its own --name") {
 		t.Errorf("a source whose name was taken said: %s", &second.Errors)
 	}
 }
@@ -246,7 +247,8 @@ func (b *broker) trySafetyMessages(t *testing.T) {
 	f.ode = true
 	flags := fmt.Sprintf("--format ode --brokers %s --kafka-ca %[2]s/tls.pem --kafka-cert %[2]s/tls.pem --kafka-sasl scram-sha-512 --kafka-user city", b.guarded, b.dir)
 	refused := f.source(flags + " --kafka-password wrong")
-	if <-refused.Ended; !refused.HasSaid("SASL_AUTHENTICATION_FAILED") {
+	<-refused.Ended
+	if !refused.HasSaid("SASL_AUTHENTICATION_FAILED") {
 		t.Errorf("with a wrong password: %s", &refused.Errors)
 	}
 	source, metrics := f.sourceWithMetrics(flags + " --kafka-password secret")

@@ -63,7 +63,8 @@ func TestAKafkaBacklogIsSavedWithinLateS(t *testing.T) {
 	stop()
 	const others = 2 + 2 + 200 // messages: the transactions, their ends, and the supplier's
 	f.awaitCommitted(t, f.produced.Load()+others)
-	if t.Logf("the sources say %+v and %+v", first, outcomesOf(t, source)); first.Outcomes[kafka.TooOld]+first.Outcomes["late"] > 0 || first.Delayed[100_500] < 300_000 {
+	t.Logf("the sources say %+v and %+v", first, outcomesOf(t, source))
+	if first.Outcomes[kafka.TooOld]+first.Outcomes["late"] > 0 || first.Delayed[100_500] < 300_000 {
 		t.Error("the backlog was not saved as delayed")
 	}
 	g.awaitCount(uint64(f.produced.Load()) + 7 + 200*500)

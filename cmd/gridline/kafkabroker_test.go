@@ -41,7 +41,8 @@ func startServer(t *testing.T, address string, server *exec.Cmd) (stop func()) {
 	check(t, server.Start())
 	stop = func() { server.Process.Kill(); server.Wait() }
 	t.Cleanup(func() {
-		if stop(); t.Failed() {
+		stop()
+		if t.Failed() {
 			t.Logf("%s said:\n%s", server.Path, readText(t, log))
 		}
 	})

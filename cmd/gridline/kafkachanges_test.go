@@ -56,7 +56,8 @@ func (b *broker) tryTwoClusters(t *testing.T) {
 
 	for flags, want := range map[string]string{"--name one --group " + first.group: "give another --group", "--session-timeout 2s": "group.min.session.timeout.ms"} {
 		refused := second.source(flags)
-		if <-refused.Ended; !refused.HasSaid(want) {
+		<-refused.Ended
+		if !refused.HasSaid(want) {
 			t.Errorf("with %s: %s", flags, &refused.Errors)
 		}
 	}

@@ -121,7 +121,8 @@ func (g *lateTest) checkAnswers(afterMS int64, enough func(api.Answer) bool) {
 	g.Listen(g.t, g.Gateways, afterMS, func(a api.Answer) bool { g.MustBeComplete(a); return enough(a) })
 	result := g.Check(g.t.Context())
 	g.t.Logf("%d readings, %d resent; %d answers checked, %d undecided", g.vehicles.Load(), g.sender.Resent(), result.Checked, result.Undecided)
-	if check(g.t, result.Err()); result.Checked <= result.Undecided {
+	check(g.t, result.Err())
+	if result.Checked <= result.Undecided {
 		g.t.Error("too little was checked")
 	}
 }
@@ -191,7 +192,8 @@ func TestABacklogDrainsAtFourTimesThePaceBesideLiveReadings(t *testing.T) {
 		backlog, age = append(backlog, readings...), age-300*time.Millisecond
 	}
 	g.submit(backlog)
-	if stop(); g.unsaved.Load() > 0 {
+	stop()
+	if g.unsaved.Load() > 0 {
 		t.Fatalf("%d readings were not saved", g.unsaved.Load())
 	}
 	g.awaitCount(g.vehicles.Load())
@@ -221,7 +223,8 @@ func TestLateSIsRaisedUnderLoad(t *testing.T) {
 	stop()
 	g.unsaved.Store(0)
 	g.submit(g.newReadings(100, time.Since(from), 4*time.Second))
-	if g.sending.Wait(); g.unsaved.Load() > 0 || g.sender.Graces()[1] != 15_500*time.Millisecond {
+	g.sending.Wait()
+	if g.unsaved.Load() > 0 || g.sender.Graces()[1] != 15_500*time.Millisecond {
 		t.Errorf("%d readings were not saved, and the sender knows the graces %v", g.unsaved.Load(), g.sender.Graces())
 	}
 	now := time.Now().UnixMilli()

@@ -155,7 +155,8 @@ func TestLateReadingsCountOnceThroughEveryWayInAndOut(t *testing.T) {
 		totals = append(totals, answers[0].Count)
 		return answers[0].Final
 	})
-	if t.Logf("history had %v", slices.Compact(slices.Clone(totals))); !slices.IsSorted(totals) || slices.Max(totals) != saved {
+	t.Logf("history had %v", slices.Compact(slices.Clone(totals)))
+	if !slices.IsSorted(totals) || slices.Max(totals) != saved {
 		t.Errorf("%d readings were saved", saved)
 	}
 	g.awaitCount(saved)
@@ -198,7 +199,8 @@ func TestALateLoadIsToldTheCommandThatSavesIt(t *testing.T) {
 	before, err := g.Gateways.Ask(t.Context(), api.Question{Area: g.wholeCity(), Quantiles: []float64{0.5}, WindowS: 600, PatienceS: new(harness.Timeout.Seconds())})
 	check(t, err)
 	var sent loadSummary
-	if g.Command(command+" --json").LastLine(t, &sent); sent.Saved != sent.Readings || sent.Delayed[121_500] == 0 {
+	g.Command(command+" --json").LastLine(t, &sent)
+	if sent.Saved != sent.Readings || sent.Delayed[121_500] == 0 {
 		t.Errorf("the load says %+v", sent)
 	}
 	g.awaitCount(before.Count + sent.Saved)

@@ -129,7 +129,8 @@ func TestReadingsLostWithAllOfAGroupsDisksAreIncompleteAndNewOnesAreSaved(t *tes
 			})
 
 			d.restart(d.members, func(i int, dir string) {
-				if check(t, os.RemoveAll(dir)); i < oldCopies {
+				check(t, os.RemoveAll(dir))
+				if i < oldCopies {
 					check(t, os.CopyFS(dir, os.DirFS(filepath.Join(copies, d.members[i]))))
 				}
 			})

@@ -35,7 +35,8 @@ func (k *mapKeeper) ApplyView(now node.Now, v *view.View, u *view.Update) {
 			versions = append(versions, version.Version)
 		}
 	}
-	if slices.Sort(versions); !slices.Equal(versions, k.versions) {
+	slices.Sort(versions)
+	if !slices.Equal(versions, k.versions) {
 		k.versions = versions
 		select {
 		case <-k.changed:

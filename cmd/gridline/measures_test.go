@@ -27,7 +27,8 @@ func TestQueriesChooseAndWeighReadingsAsTheDocumentsSay(t *testing.T) {
 		"7,4000,0,-3.09801,53.30503,1,0,", // outside the bend, as near to one segment as to the other
 	}, "\n")), 0o600))
 	var summary loadSummary
-	if harness.Launch(t, fmt.Sprintf("load --json --dir %s --replay %s", tc.Dir, file)).LastLine(t, &summary); summary.Saved != 7 {
+	harness.Launch(t, fmt.Sprintf("load --json --dir %s --replay %s", tc.Dir, file)).LastLine(t, &summary)
+	if summary.Saved != 7 {
 		t.Fatalf("%+v", summary.Outcomes)
 	}
 

@@ -18,7 +18,8 @@ func TestAnOutageAndTheTimeBeforeTheClusterAreNotObserved(t *testing.T) {
 			Area: api.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5},
 			WindowS: int(endMS-fromMS) / 1000, EndMS: endMS, PatienceS: new(harness.Timeout.Seconds()),
 		})
-		if check(t, err); a.Status != api.Empty {
+		check(t, err)
+		if a.Status != api.Empty {
 			t.Fatalf("got %+v", a)
 		}
 		return a.Observed

@@ -239,14 +239,16 @@ func (c *oldCluster) sendUntilKilled(r *oldRun) {
 			})
 		}
 	}
-	if at(faultAt, random.IntN(1000)); *oldSeed%2 == 1 {
+	at(faultAt, random.IntN(1000))
+	if *oldSeed%2 == 1 {
 		c.processes[fmt.Sprint("station-", 1+victims[0])].Kill()
 		c.restart(fmt.Sprint("station-", 1+victims[1]))
 	}
 	at(seconds-2, 0)
 	r.History, _ = r.completeBins(c.API[0], c.Token)
 	var plan struct{ Cells []json.RawMessage }
-	if c.call("GET", "/v1/plan", "", &plan); len(plan.Cells) == 0 {
+	c.call("GET", "/v1/plan", "", &plan)
+	if len(plan.Cells) == 0 {
 		c.t.Error("no cell is split")
 	}
 	at(seconds, random.IntN(1000))

@@ -100,7 +100,8 @@ func TestABackupRestoresQueriesAndRulesIntoAnotherCluster(t *testing.T) {
 	c = to.Connect(t)
 	put("whole", road)
 	refused := harness.Launch(t, "restore "+file+" --dir "+to.Dir)
-	if <-refused.Ended; refused.ProcessState.Success() || !strings.Contains(refused.Errors.String(), `query "whole"`) {
+	<-refused.Ended
+	if refused.ProcessState.Success() || !strings.Contains(refused.Errors.String(), `query "whole"`) {
 		t.Errorf("a taken id was not reported: %s", &refused.Errors)
 	}
 	harness.Launch(t, "restore --replace "+file+" --dir "+to.Dir).MustSucceed(t)

@@ -109,7 +109,8 @@ func TestAnEditThatWasCancelledOrMeantForAnEarlierPlaceChangesNothing(t *testing
 	v.run(`new Promise((closed) => { const d = document.getElementById("edit-dialog"); d.addEventListener("close", () => closed("")); d.close() })`)
 	v.run(`(window.lead(), window.held.then(() => "", () => ""))`)
 	before, err := gateways.Query(t.Context(), "place")
-	if check(t, err); before.Name == "Renamed" {
+	check(t, err)
+	if before.Name == "Renamed" {
 		t.Fatal("the cancelled edit was made")
 	}
 

@@ -53,7 +53,8 @@ func TestThePagesFormsSaveWhatWasMeant(t *testing.T) {
 		}
 		v.click("#show-cluster")
 		v.sees("#roles", "3 of 3")
-		if v.do(chromedp.MouseClickXY(800, 300)); v.run(`document.querySelectorAll(".vertex").length`) != "3" {
+		v.do(chromedp.MouseClickXY(800, 300))
+		if v.run(`document.querySelectorAll(".vertex").length`) != "3" {
 			v.t.Error("a click in the System tab added a corner")
 		}
 		v.do(chromedp.KeyEvent(kb.Escape))
@@ -65,7 +66,8 @@ func TestThePagesFormsSaveWhatWasMeant(t *testing.T) {
 	v.part("an alert", func(v placeTest) {
 		defer v.run(`document.getElementById("alert-dialog").close()`)
 		v.click("#add-alert")
-		if v.fill("#alert-dialog [name=side]", "above"); v.run(`document.querySelector("#alert-dialog [name=name]").value`) != "area-1-fast" {
+		v.fill("#alert-dialog [name=side]", "above")
+		if v.run(`document.querySelector("#alert-dialog [name=name]").value`) != "area-1-fast" {
 			v.t.Error("an alert on speeding is called slow")
 		}
 		v.fill("#alert-dialog [name=side]", "below")

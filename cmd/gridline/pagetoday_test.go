@@ -104,7 +104,8 @@ func TestOneReadingInEachWeekIsNoStandstillRankColourOrVerdict(t *testing.T) {
 	harness.Await(t, "the map has its answer", func() bool {
 		return v.run(`import("./page/colours.js").then(({past}) => past.value.answers.size)`) == "1"
 	})
-	if v.paints(".leaflet-places-pane", grey); v.painted(".leaflet-places-pane", red) {
+	v.paints(".leaflet-places-pane", grey)
+	if v.painted(".leaflet-places-pane", red) {
 		t.Error("the map is red")
 	}
 }

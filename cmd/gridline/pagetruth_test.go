@@ -182,7 +182,8 @@ func TestABookmarkAndTheBackButtonBringTheSameViewBack(t *testing.T) {
 	bookmark := v.run("location.href")
 	v.do(chromedp.Reload())
 	v.sees("#results", "no figures")
-	if shows(steps[len(steps)-1].view); v.run(`new URLSearchParams(location.hash).get("map").slice(-5)`) != bookmark[len(bookmark)-5:] {
+	shows(steps[len(steps)-1].view)
+	if v.run(`new URLSearchParams(location.hash).get("map").slice(-5)`) != bookmark[len(bookmark)-5:] {
 		t.Errorf("%s became %s", bookmark, v.run("location.href"))
 	}
 	for _, step := range slices.Backward(steps[:len(steps)-1]) {

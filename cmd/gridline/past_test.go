@@ -42,7 +42,8 @@ func TestThePastIsIncompleteAfterARestartOnEmptyFoldersUntilAnOperatorSaysOtherw
 	}
 	restartAllBut(t, tc)
 	refused := harness.Launch(t, "found first --dir "+t.TempDir())
-	if <-refused.Ended; !refused.HasSaid("no coordinator has been started") {
+	<-refused.Ended
+	if !refused.HasSaid("no coordinator has been started") {
 		t.Errorf("the command in another folder gets: %s", &refused.Errors)
 	}
 	if got := statusOfThePast(t, tc.Gateways); got != api.Incomplete {

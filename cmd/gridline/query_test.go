@@ -73,7 +73,8 @@ func TestTheLeastSpeedIncludesTrafficAtExactlyThatSpeed(t *testing.T) {
 		f := questionFlags{Box: &box{0, 0, 1, 1}, MinSpeed: kmh, unitFlag: unitFlag{Unit: "kmh"}}
 		q, _, err := f.query(t.Context(), nil)
 		saved, _ := reading.SpeedOf(kmh / 3.6)
-		if check(t, err); q.MinSpeedMPS != saved.MPS() {
+		check(t, err)
+		if q.MinSpeedMPS != saved.MPS() {
 			t.Errorf("a least speed of %v km/h is %v m/s, and a reading of it %v", kmh, q.MinSpeedMPS, saved.MPS())
 		}
 	}

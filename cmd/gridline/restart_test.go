@@ -57,7 +57,8 @@ func TestEverythingKilledUnderLoadComesBackWithExactCounts(t *testing.T) {
 	result := w.Check(t.Context())
 	outcomes := sender.Totals().Outcomes
 	t.Logf("%+v; %d answers checked", outcomes, result.Checked)
-	if check(t, result.Err()); result.Undecided > 0 || outcomes.Saved == 0 {
+	check(t, result.Err())
+	if result.Undecided > 0 || outcomes.Saved == 0 {
 		t.Errorf("%d answers could not be checked", result.Undecided)
 	}
 }

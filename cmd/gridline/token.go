@@ -71,7 +71,8 @@ func (c *tokenCreateCommand) Run(ctx context.Context) error {
 	grant := api.Grant{Rights: c.Rights}
 	text, _ := json.Marshal(c.Limit)
 	limits := json.NewDecoder(bytes.NewReader(text))
-	if limits.DisallowUnknownFields(); limits.Decode(&grant.Limits) != nil {
+	limits.DisallowUnknownFields()
+	if limits.Decode(&grant.Limits) != nil {
 		return fmt.Errorf("--limit: not all of %s are limits; \"gridline token list --json\" shows their names", text)
 	}
 	apiClient, err := c.ProvideClient()

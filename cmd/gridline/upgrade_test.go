@@ -140,7 +140,8 @@ func TestAnUpgradeWhoseStopOutlastsTheRetentionKeepsTheLastBin(t *testing.T) {
 			dir := t.TempDir()
 			unpackFolder(t, filepath.Join("testdata/released", format)+".tar.zst", dir)
 			u := openOldRun(t, dir)
-			if u.setClock(u.Killed + 3*int64(u.place.RetentionS)); away == "" {
+			u.setClock(u.Killed + 3*int64(u.place.RetentionS))
+			if away == "" {
 				u.launch()
 			} else {
 				u.launchWithout(away)
@@ -169,7 +170,8 @@ func TestAnOldProgramsClusterIsUpgraded(t *testing.T) {
 	dir := t.TempDir()
 	switch {
 	case *oldProgram != "":
-		if runOldProgram(t, dir); *oldArchive != "" {
+		runOldProgram(t, dir)
+		if *oldArchive != "" {
 			packFolder(t, dir, *oldArchive)
 		}
 	case *oldArchive != "":

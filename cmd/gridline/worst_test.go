@@ -70,7 +70,8 @@ func TestTheCommandsClaimAQueueButNothingFromOneStop(t *testing.T) {
 	mixed := must(r.Connect(t).FindPlaces(t.Context(), client.Search{Text: "tunnel"})).Queries[0]
 	from := day.UnixMilli() + 1000*week
 	answers, err := r.Connect(t).History(t.Context(), api.HistoryRequest{Queries: []string{mixed.ID}, Segments: []string{mixed.Segment}, FromMS: from, ToMS: from + 300_000})
-	if check(t, err); fmt.Sprint(answers[0].Doubt) != "[mixed]" {
+	check(t, err)
+	if fmt.Sprint(answers[0].Doubt) != "[mixed]" {
 		t.Errorf("a mixed street's answer is %+v", answers[0])
 	}
 	mustRefuse(t, "alert add buses -q "+mixed.ID+" --below 5 --report-every 6m --dir "+r.Dir, "at least 360 s")

@@ -96,7 +96,8 @@ func (a *applier) refusals() (all []string) {
 func (a *applier) take(ctx context.Context, steps []Step) error {
 	const rulesAtOnce = 32 // which the leader commits together
 	calls, ctx := errgroup.WithContext(ctx)
-	if calls.SetLimit(editsAtOnce); len(steps) > 0 && steps[0].Kind == ruleKind {
+	calls.SetLimit(editsAtOnce)
+	if len(steps) > 0 && steps[0].Kind == ruleKind {
 		calls.SetLimit(rulesAtOnce)
 	}
 	for len(steps) > 0 {
@@ -143,7 +144,8 @@ func (a *applier) takeBatch(ctx context.Context, steps []Step) error {
 			if noRoom && tries == mostTries {
 				a.full.Store(true)
 			}
-			if a.record(s, refused[s.ID]); noRoom && !a.full.Load() {
+			a.record(s, refused[s.ID])
+			if noRoom && !a.full.Load() {
 				again = append(again, s)
 			}
 		}

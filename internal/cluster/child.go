@@ -70,7 +70,8 @@ func spawn(n Node, env []string, enter func(name string) error) (*child, error) 
 		if err == nil {
 			err = command.Start()
 		}
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			ch.exit = command.Wait()
 		}
 	}()

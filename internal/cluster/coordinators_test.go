@@ -40,7 +40,8 @@ func TestNewCoordinatorsRestartAMachinesCoordinatorAlone(t *testing.T) {
 		err = ctx.Err()
 	}
 	stop()
-	if supervising.Wait(); err != nil {
+	supervising.Wait()
+	if err != nil {
 		t.Fatal(err)
 	}
 	const nodes, peers = "coordinator-0=d:8400,coordinator-1=b:8400,coordinator-2=c:8400", "coordinator-0=http://d:8401,"

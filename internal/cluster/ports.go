@@ -105,8 +105,11 @@ func (p *ports) fixed(use string, preferred int) int {
 		port = p.pick(preferred)
 		p.byUse[use] = port
 		p.taken[port] = true
-	} else if p.reserve(port); p.err == nil && !eventually(func() bool { return p.claim(port) }) {
-		p.err = fmt.Errorf("port %d, which is for %s, is in use: is part of this cluster still running?", port, use)
+	} else {
+		p.reserve(port)
+		if p.err == nil && !eventually(func() bool { return p.claim(port) }) {
+			p.err = fmt.Errorf("port %d, which is for %s, is in use: is part of this cluster still running?", port, use)
+		}
 	}
 	return port
 }

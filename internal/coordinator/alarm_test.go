@@ -25,7 +25,8 @@ func (w *simCluster) expectAlarm() {
 	if reply := w.leader.ask(control.Request{PutQueries: testQueries("later", 1)}); reply != nil {
 		w.Fatalf("a query gets %+v", reply)
 	}
-	if w.Run(10 * time.Second); w.store.Commits != commits || w.hosts["merger-0"].updates != updates {
+	w.Run(10 * time.Second)
+	if w.store.Commits != commits || w.hosts["merger-0"].updates != updates {
 		w.Fatal("the leader goes on")
 	}
 }
@@ -61,7 +62,8 @@ func TestAStoreThatHasGoneBackStopsEveryLeaderUntilItIsPutRight(t *testing.T) {
 
 		w.store.Rows = right
 		w.elect("coordinator-0")
-		if w.Run(10 * time.Second); restarted.role.seen == nil || restarted.role.seen.Queries["lost"] == nil {
+		w.Run(10 * time.Second)
+		if restarted.role.seen == nil || restarted.role.seen.Queries["lost"] == nil {
 			t.Error("a gateway does not get the query from the right store")
 		}
 	}
@@ -98,7 +100,8 @@ func TestAStoreThatHasGoneBackMakesNoRevisionBeforeTheWitnessesHaveCalled(t *tes
 		w.elect("coordinator-0")
 		w.Run(10 * time.Second)
 		w.put(testQuery("later"))
-		if w.Run(time.Second); w.hosts["merger-0"].role.seen.Queries["lost"] == nil {
+		w.Run(time.Second)
+		if w.hosts["merger-0"].role.seen.Queries["lost"] == nil {
 			t.Error("a merger does not get the query from the right store")
 		}
 	}
@@ -137,7 +140,8 @@ func TestALeaderThatIsOnlyDeposedBlamesNoStation(t *testing.T) {
 			deposed.coordinator.Receive(now, holder.Name, &wire.Heartbeat{Run: holder.Run, Incarnation: holder.Incarnation, Revision: w.view().Revision})
 		}
 	})
-	if w.Run(5 * time.Second); deposed.hasBlamedAStation() {
+	w.Run(5 * time.Second)
+	if deposed.hasBlamedAStation() {
 		t.Errorf("it says: %s", &deposed.warnings)
 	}
 }
@@ -146,7 +150,8 @@ func TestAStationsRevisionRaisesNoAlarm(t *testing.T) {
 	w, _ := stolenStation(t, 5)
 	before := w.view().Revision
 	w.forge(5, wire.Heartbeat{Revision: 1<<62 - 1})
-	if w.put(testQuery("a")); w.view().Revision > before+10 {
+	w.put(testQuery("a"))
+	if w.view().Revision > before+10 {
 		t.Errorf("the revision has gone from %d to %d", before, w.view().Revision)
 	}
 }
@@ -162,7 +167,8 @@ func TestAStoreThatHasGoneBackIsNoticedAfterARestartOfTheWholeCentre(t *testing.
 	}
 	w.elect("coordinator-1")
 	gateway := w.restartOnItsFolder("gateway-0")
-	if w.Run(10 * time.Second); gateway.role.seen != nil && gateway.role.seen.Queries["lost"] == nil {
+	w.Run(10 * time.Second)
+	if gateway.role.seen != nil && gateway.role.seen.Queries["lost"] == nil {
 		t.Error("the cluster goes on without a query that it has acknowledged")
 	}
 	w.expectAlarm()
@@ -190,7 +196,8 @@ func TestALateWitnessShowsAnOldStoreThatHasUsedItsRevisionAgain(t *testing.T) {
 	}
 	w.elect("coordinator-2")
 	gateway := w.restartOnItsFolder("gateway-0")
-	if w.Run(5 * time.Second); gateway.role.seen != nil {
+	w.Run(5 * time.Second)
+	if gateway.role.seen != nil {
 		t.Error("the gateway serves")
 	}
 	w.expectAlarm()
@@ -255,7 +262,8 @@ func TestAWitnessThatIsLateOrDamagedRaisesNoAlarmAgainstTheRightStore(t *testing
 			w.put(q)
 		}
 		gateway, merger := w.restartOnItsFolder("gateway-0"), w.restartOnItsFolder("merger-0")
-		if w.Run(5 * time.Second); gateway.role.seen == nil || merger.role.seen == nil {
+		w.Run(5 * time.Second)
+		if gateway.role.seen == nil || merger.role.seen == nil {
 			t.Errorf("after %d terms, a node does not start", terms)
 		}
 	}
@@ -279,13 +287,17 @@ func TestMostStationsShowAnOldStoreAndFewerCountAsAbsent(t *testing.T) {
 		for _, s := range w.city.Stations[:stations] {
 			w.restartOnItsFolder(s.ID.Name())
 		}
-		if w.Run(10 * time.Second); w.hosts["station-0"].role.seen != nil {
+		w.Run(10 * time.Second)
+		if w.hosts["station-0"].role.seen != nil {
 			t.Errorf("one of %d stations starts under the old store", stations)
 		}
 		if stations == 4 {
 			w.expectAlarm()
-		} else if w.expect(nil, control.Request{Status: true}); !w.leader.hasBlamedAStation() {
-			t.Error("the leader does not say that it ignores them")
+		} else {
+			w.expect(nil, control.Request{Status: true})
+			if !w.leader.hasBlamedAStation() {
+				t.Error("the leader does not say that it ignores them")
+			}
 		}
 	}
 }

@@ -17,7 +17,8 @@ import (
 // The harness's mergers never report any history as written.
 func TestHistoryHoldSLimitsForHowLongFramesAreHeld(t *testing.T) {
 	w, _ := runWithoutArchive(t)
-	if w.Run(200 * time.Second); w.view().Cluster.Recorded > w.view().Cluster.First {
+	w.Run(200 * time.Second)
+	if w.view().Cluster.Recorded > w.view().Cluster.First {
 		t.Errorf("by default history is given up before %d", w.view().Cluster.Recorded)
 	}
 	file := w.city.File
@@ -56,7 +57,8 @@ func TestTheFirstHoldAfterALongStopCoversTheLastBin(t *testing.T) {
 		t.Fatalf("the hold is %d s from the stop", hold-stop)
 	}
 	merger.written.Began = hold
-	if w.Run(5 * time.Second); w.view().Cluster.HistoryHold() != present {
+	w.Run(5 * time.Second)
+	if w.view().Cluster.HistoryHold() != present {
 		t.Error("the hold stays although a merger has written all since")
 	}
 }

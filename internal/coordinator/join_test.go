@@ -41,7 +41,8 @@ func TestASupersededCoordinatorThatIsElectedDoesNotLead(t *testing.T) {
 	old := w.hosts["coordinator-1"]
 	w.cut(func(from, to string) bool { return to == old.Name })
 	w.heartbeatFrom(view.Node{Name: old.Name, Role: view.Coordinator, Run: 99}, w.view().Nodes[old.Name].Incarnation)
-	if w.elect(old.Name); old.failure == nil || old.coordinator.leader != nil {
+	w.elect(old.Name)
+	if old.failure == nil || old.coordinator.leader != nil {
 		t.Fatal("it leads")
 	}
 }
@@ -70,7 +71,8 @@ func TestAForgottenProcessCannotDisplaceOneThatJoinedSince(t *testing.T) {
 	w.expect(nil, control.Request{Forget: new("gateway-0")})
 	second := w.start(view.Node{Name: "gateway-0", Role: view.Gateway}, "")
 	w.Run(2 * time.Second)
-	if w.heartbeatFrom(first, 0); w.view().Nodes["gateway-0"].Run == first.Run || second.failure != nil {
+	w.heartbeatFrom(first, 0)
+	if w.view().Nodes["gateway-0"].Run == first.Run || second.failure != nil {
 		t.Fatal(w.view().Nodes["gateway-0"], second.failure)
 	}
 }

@@ -43,14 +43,17 @@ func TestTheClusterIsBootstrappedWithoutAStationThatIsLate(t *testing.T) {
 	w := newSimCluster(t, 7)
 	w.startAll()
 	w.kill("station-3")
-	if w.Run(50 * time.Second); w.view().City != nil {
+	w.Run(50 * time.Second)
+	if w.view().City != nil {
 		t.Fatal("bootstrapped too soon")
 	}
-	if w.Run(15 * time.Second); len(w.view().Groups) != 7 || w.memberships(3) != 0 {
+	w.Run(15 * time.Second)
+	if len(w.view().Groups) != 7 || w.memberships(3) != 0 {
 		t.Fatal(w.view().Groups)
 	}
 	w.startStation(3)
-	if w.Run(20 * time.Second); w.view().Groups[3].Members[0] != 3 {
+	w.Run(20 * time.Second)
+	if w.view().Groups[3].Members[0] != 3 {
 		t.Fatal(w.view().Groups[3])
 	}
 }
@@ -112,7 +115,8 @@ func TestCoordinatorsThatHaveLostEverythingDoNotBootstrapAClusterOnOldDisks(t *t
 	for id := range city.StationID(3) {
 		old = append(old, w.start(view.Node{Name: id.Name(), Role: view.Station, Station: id}, "an older cluster"))
 	}
-	if w.Run(5 * time.Minute); old[0].failure != nil || w.view().City != nil || len(w.view().Nodes) != 3 {
+	w.Run(5 * time.Minute)
+	if old[0].failure != nil || w.view().City != nil || len(w.view().Nodes) != 3 {
 		t.Fatal(old[0].failure, w.view().Nodes)
 	}
 }
@@ -126,7 +130,8 @@ func TestThePastIsUnknownUntilAnyCoordinatorIsToldThatTheClusterIsTheFirst(t *te
 		}
 		w.elect("coordinator-0")
 		w.startAll()
-		if w.Run(10 * time.Second); !w.view().Cluster.UnknownPast {
+		w.Run(10 * time.Second)
+		if !w.view().Cluster.UnknownPast {
 			t.Fatalf("the cluster is %+v", w.view().Cluster)
 		}
 		const earlier = 1 << 48 // about what 0.7.0 reached in 40,000 terms
@@ -140,7 +145,8 @@ func TestThePastIsUnknownUntilAnyCoordinatorIsToldThatTheClusterIsTheFirst(t *te
 		w.firstCluster = true
 		w.startCoordinator("coordinator-2", w.city)
 		w.elect("coordinator-0")
-		if w.Run(5 * time.Second); w.hosts["merger-0"].role.seen.Cluster.UnknownPast != strangerCalls {
+		w.Run(5 * time.Second)
+		if w.hosts["merger-0"].role.seen.Cluster.UnknownPast != strangerCalls {
 			t.Errorf("a stranger has called: %v, and the cluster is %+v", strangerCalls, w.view().Cluster)
 		}
 	}
@@ -152,7 +158,8 @@ func TestAStationThatStaysDownLeavesItsGroupsAndRejoinsThem(t *testing.T) {
 	w.kill("station-4")
 	w.Run(25 * time.Second)
 	w.expectGroups(initial)
-	if w.Run(10 * time.Second); w.memberships(4) != 0 {
+	w.Run(10 * time.Second)
+	if w.memberships(4) != 0 {
 		t.Fatal(w.view().Groups)
 	}
 	w.startStation(4)
@@ -177,7 +184,8 @@ func TestAStationIsNotDrainedWhileOthersMayLackItsFrames(t *testing.T) {
 	w := bootstrappedCluster(t, 7)
 	w.hosts["station-2"].role.pendingHandoffs = 1
 	w.expect(nil, control.Request{Drain: new("station-2")})
-	if w.Run(time.Minute); w.memberships(2) > 0 || w.drained("station-2") {
+	w.Run(time.Minute)
+	if w.memberships(2) > 0 || w.drained("station-2") {
 		t.Fatal(w.view().Groups)
 	}
 }
@@ -188,7 +196,8 @@ func TestAStationThatFallsSilentDuringItsHandOffIsNeitherDrainedNorForgotten(t *
 	w.expect(nil, control.Request{Drain: new("station-2")})
 	w.Run(time.Minute)
 	w.kill("station-2")
-	if w.Run(time.Minute); w.drained("station-2") {
+	w.Run(time.Minute)
+	if w.drained("station-2") {
 		t.Error("its silence is taken for the end of its hand-off")
 	}
 	w.expect(control.ErrConflict, control.Request{Forget: new("station-2")})
@@ -218,7 +227,8 @@ func TestADrainedStationCanBeForgotten(t *testing.T) {
 	if w.drained("station-2") {
 		t.Fatal("drained before its successors have caught up")
 	}
-	if w.Run(10 * time.Second); !w.drained("station-2") {
+	w.Run(10 * time.Second)
+	if !w.drained("station-2") {
 		t.Fatal("not drained")
 	}
 	w.expect(control.ErrConflict, control.Request{Forget: new("station-2")})
@@ -253,7 +263,8 @@ func TestTheLastStationsAndMergerCannotBeDrained(t *testing.T) {
 func TestAnAddedStationGetsAGroup(t *testing.T) {
 	w := bootstrappedCluster(t, 6)
 	w.startStation(77)
-	if w.Run(10 * time.Second); !slices.Contains(w.view().Groups[77].Members, 77) {
+	w.Run(10 * time.Second)
+	if !slices.Contains(w.view().Groups[77].Members, 77) {
 		t.Fatal(w.view().Groups)
 	}
 }
@@ -268,7 +279,8 @@ func TestAnOldLayoutStaysUntilTheNewHasCaughtUp(t *testing.T) {
 	}
 	expect := func(after time.Duration, want ...int) {
 		t.Helper()
-		if w.Run(after); !slices.Equal(territories(), want) {
+		w.Run(after)
+		if !slices.Equal(territories(), want) {
 			t.Fatalf("the layouts have %v territories, not %v", territories(), want)
 		}
 	}
@@ -297,7 +309,8 @@ func TestANewLayoutDoesNotWaitForPartsThatHaveNoRoomUntilTheOldHasGone(t *testin
 	added[0].waitsForOthers = true
 	expect := func(layouts int) {
 		t.Helper()
-		if w.Run(time.Minute); len(w.view().Layouts) != layouts {
+		w.Run(time.Minute)
+		if len(w.view().Layouts) != layouts {
 			t.Fatalf("the layouts are %v", w.view().Layouts)
 		}
 	}
@@ -330,7 +343,8 @@ func TestMergersThatDoNotHearARunningGroupDoNotTakeOver(t *testing.T) {
 		t.Fatal("the old pair is drained")
 	}
 	pair[0].unheard, pair[1].unheard = 0, 0
-	if w.Run(15 * time.Second); !w.drained("merger-0") {
+	w.Run(15 * time.Second)
+	if !w.drained("merger-0") {
 		t.Error("the old pair is not drained")
 	}
 }
@@ -355,7 +369,8 @@ func TestALayoutIsCancelledWhenItsReasonHasGone(t *testing.T) {
 	w.expect(nil, control.Request{Drain: new("merger-1")})
 	w.Run(6 * time.Second)
 	w.expect(nil, control.Request{Undrain: new("merger-1")})
-	if w.Run(2 * time.Second); !reflect.DeepEqual(w.view().Layouts, before) {
+	w.Run(2 * time.Second)
+	if !reflect.DeepEqual(w.view().Layouts, before) {
 		t.Fatal(w.view().Layouts)
 	}
 }
@@ -364,7 +379,8 @@ func TestTheOnlyPairIsNotRearrangedWhenOneMergerIsDown(t *testing.T) {
 	w := bootstrappedCluster(t, 6)
 	before := maps.Clone(w.view().Layouts)
 	w.kill("merger-1")
-	if w.Run(2 * time.Minute); !reflect.DeepEqual(w.view().Layouts, before) {
+	w.Run(2 * time.Minute)
+	if !reflect.DeepEqual(w.view().Layouts, before) {
 		t.Fatal(w.view().Layouts)
 	}
 }

@@ -117,7 +117,8 @@ func TestPartialViewsStayCurrentThroughLossesRepairsAndFailovers(t *testing.T) {
 		default:
 			w.transfer(id, anyStation())
 		}
-		if w.Run(time.Duration(w.Random.IntN(600)) * time.Millisecond); step%12 == 11 {
+		w.Run(time.Duration(w.Random.IntN(600)) * time.Millisecond)
+		if step%12 == 11 {
 			w.Run(6 * time.Second)
 		}
 	}

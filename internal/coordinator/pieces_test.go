@@ -85,11 +85,13 @@ func TestANewLeaderGoesOnWithThePiecesOfTheLast(t *testing.T) {
 	}
 	w.Run(5 * time.Millisecond)
 	w.kill("coordinator-0")
-	if w.Run(time.Second); gateway.role.seen != nil {
+	w.Run(time.Second)
+	if gateway.role.seen != nil {
 		t.Fatal("it has started with a part of the queries")
 	}
 	w.elect("coordinator-1")
-	if w.expectViewsInSync(); sent != 30_000 {
+	w.expectViewsInSync()
+	if sent != 30_000 {
 		t.Errorf("it was sent %d queries", sent)
 	}
 }
@@ -117,7 +119,8 @@ func TestAMergerThatGetsAFullViewIsToldOnlyOfTheQueriesThatChanged(t *testing.T)
 		}
 	}
 	heal()
-	if w.expectViewsInSync(); told != "1 [3-3]" {
+	w.expectViewsInSync()
+	if told != "1 [3-3]" {
 		t.Errorf("it was told of %.100s", told)
 	}
 }

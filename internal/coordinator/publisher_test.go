@@ -83,7 +83,8 @@ func TestQueriesReachMergersAtOnceAndWakeNoStation(t *testing.T) {
 	before := station.updates
 	for _, q := range testQueries("a", 20) {
 		w.put(q)
-		if w.Run(10 * time.Millisecond); merger.role.seen.Queries[q.ID] == nil {
+		w.Run(10 * time.Millisecond)
+		if merger.role.seen.Queries[q.ID] == nil {
 			t.Fatalf("the merger has not received %s", q.ID)
 		}
 		w.Run(time.Second)

@@ -170,7 +170,8 @@ func TestAQueryIsDatedByTheStationsHoweverFewAreLeft(t *testing.T) {
 		for id := range c.dead {
 			w.kill(w.city.Stations[id].ID.Name())
 		}
-		if w.Run(5 * time.Second); c.failover {
+		w.Run(5 * time.Second)
+		if c.failover {
 			w.kill("coordinator-0")
 			w.elect("coordinator-1")
 		}
@@ -308,7 +309,8 @@ func TestNoQueryIsDatedAgainWhileNoSealShowsHowFarTheTimeHadCome(t *testing.T) {
 	}
 	w.Run(5 * time.Second)
 	q := w.putDatedAhead("a") // or rightly, before the stations booted with clocks that are behind
-	if w.Run(time.Minute); w.query("a").Key != q.Key {
+	w.Run(time.Minute)
+	if w.query("a").Key != q.Key {
 		t.Error("it was dated again")
 	}
 }
@@ -325,7 +327,8 @@ func TestAQueryThatWasMadeBeforeTheClocksWereSetBackKeepsItsDate(t *testing.T) {
 			w.Run(time.Second)
 			w.leader.coordinator.leader.registry.ByID[5].Load = &wire.StationLoad{Groups: []wire.GroupLoad{{Group: 5, Sealed: q.FirstEnd}}}
 		}
-		if w.Run(time.Minute); w.query("a").Key != q.Key {
+		w.Run(time.Minute)
+		if w.query("a").Key != q.Key {
 			t.Errorf("it was dated again; made by an earlier version: %v", byEarlierVersion)
 		}
 	}
@@ -407,7 +410,8 @@ func TestRequestsThatArriveTogetherShareACommit(t *testing.T) {
 			w.leader.coordinator.Handle(&control.Request{PutQueries: []view.Query{q}}, func(*control.Reply) { answered++ })
 		})
 	}
-	if w.Run(time.Second); answered != 1000 || w.store.Commits-before > 2 {
+	w.Run(time.Second)
+	if answered != 1000 || w.store.Commits-before > 2 {
 		t.Errorf("%d answered in %d commits", answered, w.store.Commits-before)
 	}
 }

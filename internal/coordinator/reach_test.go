@@ -20,7 +20,8 @@ func TestALeaderThatHearsOnlyCoordinatorsHandsOverEverMoreSlowly(t *testing.T) {
 	var r reach
 	handOvers := func(from view.Role) (at []int) {
 		for second := 1; second <= 80; second++ {
-			if r.observe(&wire.Heartbeat{Node: &view.Node{Role: from}}); r.pass(time.Second) {
+			r.observe(&wire.Heartbeat{Node: &view.Node{Role: from}})
+			if r.pass(time.Second) {
 				at = append(at, second)
 			}
 		}

@@ -53,7 +53,8 @@ func TestATryThatArrivesAfterItsEffectWasUndoneChangesNothing(t *testing.T) {
 			t.Errorf("%s: the late try took effect", name)
 		}
 		c.do.Origin.Seen = late.Revision
-		if w.expect(nil, c.do); !c.stands() {
+		w.expect(nil, c.do)
+		if !c.stands() {
 			t.Errorf("%s: a caller that still waits cannot do it again", name)
 		}
 	}
@@ -90,11 +91,13 @@ func TestADeletionRemovesAQueryThatWasChangedSinceItWasRead(t *testing.T) {
 		t.Fatal("the change was refused")
 	}
 	deletion := control.Request{DeleteQueries: []control.QueryRef{{ID: "a", Key: read.Key}}}
-	if w.expect(nil, deletion); len(w.queries()) != 0 {
+	w.expect(nil, deletion)
+	if len(w.queries()) != 0 {
 		t.Fatal("the query outlived its deletion")
 	}
 	w.put(testQuery("a"))
-	if w.expect(nil, deletion); len(w.queries()) != 1 {
+	w.expect(nil, deletion)
+	if len(w.queries()) != 1 {
 		t.Error("the repeated deletion removed a newer query")
 	}
 }

@@ -119,7 +119,8 @@ func (*listener) Lost(node.Now, string)                   {}
 func (*listener) Advance(node.Now) time.Duration          { return time.Hour }
 func (*listener) FillHeartbeat(node.Now, *wire.Heartbeat) {}
 func (l *listener) ApplyView(_ node.Now, v *view.View, _ *view.Update) {
-	if l.queries.Store(int64(len(v.Queries))); !l.seen {
+	l.queries.Store(int64(len(v.Queries)))
+	if !l.seen {
 		l.seen = true
 		l.withView.Add(1)
 	}

@@ -163,7 +163,8 @@ func (w *largeCity) Send(to string, m wire.Message) bool {
 		n.queued = w.Queued(to) + len(encoded)
 		n.arrivesAt = w.linkFree
 		n.heard = true
-		if w.peek(n, m); n.Role == view.Station {
+		w.peek(n, m)
+		if n.Role == view.Station {
 			w.toStations += len(encoded)
 		}
 		w.sending = append(w.sending, n)
@@ -331,8 +332,11 @@ func (w *largeCity) await(nodes []*lightNode, test func(*lightNode) bool) {
 	for limit := w.now + 2*time.Minute; len(nodes) > 0; {
 		if test(nodes[0]) {
 			nodes = nodes[1:]
-		} else if w.step(); w.now > limit {
-			w.Fatalf("still waiting for %s", nodes[0].Name)
+		} else {
+			w.step()
+			if w.now > limit {
+				w.Fatalf("still waiting for %s", nodes[0].Name)
+			}
 		}
 	}
 }

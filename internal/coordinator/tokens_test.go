@@ -37,7 +37,8 @@ func TestATokensQueriesNeverCostMoreThanItsLimitUnderAnyLeader(t *testing.T) {
 	if want := [...]int{2, 0, 1, 1}; got != want {
 		t.Errorf("made %v, want %v", got, want)
 	}
-	if w.remove("a"); put("t", 6, "c", "d") != 1 {
+	w.remove("a")
+	if put("t", 6, "c", "d") != 1 {
 		t.Error("deleting a query did not free exactly its cost")
 	}
 }
@@ -60,7 +61,8 @@ func TestTheLargeRowsOfAllTokensAreLimitedTogetherAndSmallOnesPass(t *testing.T)
 	}
 	made := 0
 	for ; w.put(query(made, 1e6))[0].Failure == nil; made++ {
-		if w.remove(fmt.Sprint(made)); made == 300 {
+		w.remove(fmt.Sprint(made))
+		if made == 300 {
 			t.Fatal("300 MB were written at once")
 		}
 	}

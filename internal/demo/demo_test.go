@@ -22,7 +22,8 @@ func (k killed) Restart(name string) error { delete(k, name); return nil }
 
 func TestTheTownKeepsReadingsLongEnoughToMakeABinAgain(t *testing.T) {
 	town, err := NewTown(t.Context())
-	if check(t, err); town.City.RetentionS < 2*town.City.HistoryBinS {
+	check(t, err)
+	if town.City.RetentionS < 2*town.City.HistoryBinS {
 		t.Errorf("it keeps %d s, and a bin has %d", town.City.RetentionS, town.City.HistoryBinS)
 	}
 }
@@ -67,7 +68,8 @@ func TestOnlyThisSiteCanKillAndOnlyStations(t *testing.T) {
 	} {
 		request, response := httptest.NewRequest(c.method, "http://"+c.host+Path+"stopped/"+c.node, nil), httptest.NewRecorder()
 		request.Header = c.header
-		if gateway.ServeHTTP(response, request); response.Code != c.want {
+		gateway.ServeHTTP(response, request)
+		if response.Code != c.want {
 			t.Errorf("%s got %d, want %d", c.who, response.Code, c.want)
 		}
 	}

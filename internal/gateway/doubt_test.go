@@ -44,7 +44,8 @@ func TestAFloorHidesWhetherAnyReadingsLackTheTagOfAQueryThatIsWithheld(t *testin
 	for _, untagged := range []uint64{0, 1, 900} {
 		e := Event{Query: &q, Answer: answer.Answer{Status: answer.Withheld, Observed: 1, Unjudged: reading.Unjudged{Class: untagged}}}
 		var a api.Answer
-		if e.DescribeLacks(&a); a.WithoutTag != api.NotKnown || a.WithoutClass != 0 {
+		e.DescribeLacks(&a)
+		if a.WithoutTag != api.NotKnown || a.WithoutClass != 0 {
 			t.Errorf("%d give %+v", untagged, a)
 		}
 	}
@@ -58,7 +59,8 @@ func TestBinsThatDoNotKnowHideNoDoubtAndMakeNoneWhereThereAreReadings(t *testing
 		e := Event{Query: eastbound(0, false), Step: &Step{UnjudgedUnknown: true}}
 		e.Answer = answer.Answer{Observed: 1, Count: c.count, Unjudged: reading.Unjudged{Heading: c.headless}}
 		var a api.Answer
-		if e.DescribeLacks(&a); a.InDoubt() != c.doubt || a.WithoutHeading != api.NotKnown || a.WithoutClass != 0 {
+		e.DescribeLacks(&a)
+		if a.InDoubt() != c.doubt || a.WithoutHeading != api.NotKnown || a.WithoutClass != 0 {
 			t.Errorf("%+v gives %+v", c, a)
 		}
 	}

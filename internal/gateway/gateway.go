@@ -207,7 +207,8 @@ func (g *Gateway) Advance(now node.Now) time.Duration {
 		}
 		s.requestReplay(now, g.env)
 	}
-	if g.isolated.Store(!g.reachesEveryTerritory(now)); g.Isolated() {
+	g.isolated.Store(!g.reachesEveryTerritory(now))
+	if g.Isolated() {
 		g.isolatedAt = now.Mono
 	}
 	g.tendMaps(now)

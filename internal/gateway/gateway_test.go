@@ -108,13 +108,15 @@ func TestAGatewayGivesGapsByATimeThatIsLongPastButIsNotReady(t *testing.T) {
 	s := h.subscribe(Subscription{After: testStart + 10})
 	h.g.SetPassedTime(h.clock(), (testStart + 10).Millis())
 	h.until(620.5)
-	if h.expect(s, "q gap 11-22"); h.g.Ready(h.clock()) == nil {
+	h.expect(s, "q gap 11-22")
+	if h.g.Ready(h.clock()) == nil {
 		t.Error("it takes old windows for the present ones")
 	}
 	h.a = &merger{name: "a", run: 3}
 	h.b = &merger{name: "b", run: 4}
 	h.answer(621, 640, q)
-	if h.expect(s, "q gap 23-620, q ok 621-640"); h.g.Ready(h.clock()) != nil {
+	h.expect(s, "q gap 23-620, q ok 621-640")
+	if h.g.Ready(h.clock()) != nil {
 		t.Error("it is not ready once seconds are sealed")
 	}
 }
@@ -243,7 +245,8 @@ func TestADeletedQueryIsReadToItsEndBeforeANewOneWithItsID(t *testing.T) {
 	h.answer(12, 13, q)
 	h.expect(s, "q ok 1-10, q ok 12-13")
 	h.drop("q")
-	if h.expect(s, ""); !s.Ended() {
+	h.expect(s, "")
+	if !s.Ended() {
 		t.Error("the subscriber goes on without queries")
 	}
 }

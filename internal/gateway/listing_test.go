@@ -27,7 +27,8 @@ func TestAListingStaysAsItWasWhileQueriesComeAndGo(t *testing.T) {
 		for row := range listing.All() {
 			got = append(got, row.Query.ID)
 		}
-		if slices.Sort(got); !slices.Equal(got, want[i]) {
+		slices.Sort(got)
+		if !slices.Equal(got, want[i]) {
 			t.Fatalf("listing %d has %v, and not %v", i, got, want[i])
 		}
 	}

@@ -18,7 +18,8 @@ func TestAGatewayWithTooLittleMemoryKeepsFewerAnswersAndStillServesThem(t *testi
 		}
 	}
 	h.drop(first.ID)
-	if h.drop(second.ID); h.g.ringBytes != 0 {
+	h.drop(second.ID)
+	if h.g.ringBytes != 0 {
 		t.Errorf("%d bytes are left", h.g.ringBytes)
 	}
 }

@@ -37,7 +37,8 @@ type pause struct {
 
 // RevisionBeforePause returns 0, unless a request that is read now may have waited through a pause.
 func (g *Gateway) RevisionBeforePause(now node.Now) int64 {
-	if g.detectPause(now); now.Mono < g.pause.readUntil {
+	g.detectPause(now)
+	if now.Mono < g.pause.readUntil {
 		return g.pause.revision
 	}
 	return 0

@@ -75,7 +75,8 @@ func (g *Gateway) putQueries(now node.Now, arrivals []arrival) {
 	var relabelled []*arrival
 	for i := range arrivals {
 		a := &arrivals[i]
-		if g.addRing(now, a.ring, a.listed); !a.ring.continues(a.old) {
+		g.addRing(now, a.ring, a.listed)
+		if !a.ring.continues(a.old) {
 			added = append(added, a.ring)
 		} else if a.ring.Labels != a.old.Labels {
 			relabelled = append(relabelled, a)

@@ -58,7 +58,8 @@ func TestOneHealthyMergerIsEnoughForEveryWindowOnceAndInOrder(t *testing.T) {
 		if last["1"].After != testStart+700 || last["60"].After != testStart+660 {
 			t.Fatalf("seed %d ended at %v", seed, last)
 		}
-		if s.Close(); h.g.cursors != 0 {
+		s.Close()
+		if h.g.cursors != 0 {
 			t.Fatalf("seed %d left %d cursors", seed, h.g.cursors)
 		}
 	}

@@ -21,7 +21,8 @@ func (q Query) remains(end ending) *windowRing {
 func remainsOf(e *ended.Query) *windowRing {
 	q := Query{Query: e.Row(), Digest: e.Digest, BBox: e.Bounds.Degrees()}
 	q.SetLabels(e.Labels)
-	if q.prepareText(); e.Relabelled {
+	q.prepareText()
+	if e.Relabelled {
 		return q.remains(ending{e.Until, Relabelled})
 	}
 	return q.remains(ending{e.Until, Deleted})

@@ -163,7 +163,8 @@ func (r *windowRing) prefetch(stage int, end reading.Second) {
 	case 0:
 		prefetch.At(r)
 	case 1:
-		if prefetch.Line(r.entries.page(r.number(end))); len(r.cursors) > 0 {
+		prefetch.Line(r.entries.page(r.number(end)))
+		if len(r.cursors) > 0 {
 			prefetch.Line(r.cursors[0])
 		}
 	case 2:

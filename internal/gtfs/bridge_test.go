@@ -157,7 +157,8 @@ func TestReadingsUnacknowledgedInAnOutageAreSentAgain(t *testing.T) {
 		t.Error("no error")
 	}
 	r.down = false
-	if r.poll(feedOf(bus("a", noon+1, 53, ten))); len(r.saved) != 2 {
+	r.poll(feedOf(bus("a", noon+1, 53, ten)))
+	if len(r.saved) != 2 {
 		t.Errorf("saved %+v", r.saved)
 	}
 }
@@ -258,7 +259,8 @@ func TestUnsettledReadingsAreSentWhileTheFeedIsLeftAloneOrHangs(t *testing.T) {
 			cancel()
 			return make([]reading.Status, len(readings)), nil
 		}
-		if wait(ctx, &r.Bridge); sentInTime != 1 || len(r.unacked) > 0 {
+		wait(ctx, &r.Bridge)
+		if sentInTime != 1 || len(r.unacked) > 0 {
 			t.Errorf("while the feed %s, %d readings are sent, and %d stay unsettled", name, sentInTime, len(r.unacked))
 		}
 		cancel()
@@ -296,7 +298,8 @@ func TestStraysDoNotKeepABridgeFromWorkBetweenTheReportsOfTheOthers(t *testing.T
 		if i > 2 { // It has given readings, and then goes wrong.
 			speed = new(float32(6553.5))
 		}
-		if r.poll(feedOf(bus("a", noon, 53, ten), bus("b", noon, 53, ten), bus("stray", noon+i, 53, speed))); !r.AtWork(time.Now()) {
+		r.poll(feedOf(bus("a", noon, 53, ten), bus("b", noon, 53, ten), bus("stray", noon+i, 53, speed)))
+		if !r.AtWork(time.Now()) {
 			t.Fatalf("it is not at work after %d reports of one stray", i+1)
 		}
 	}
@@ -316,7 +319,8 @@ func TestABridgeIsNotAtWorkWhileItSkipsOverATenthOfItsVehicles(t *testing.T) {
 				buses = append(buses, bus(fmt.Sprint(id), at, 53, ten))
 			}
 		}
-		if r.poll(feedOf(buses...)); r.AtWork(time.Now()) != (faulty <= 2) {
+		r.poll(feedOf(buses...))
+		if r.AtWork(time.Now()) != (faulty <= 2) {
 			t.Errorf("with %d of 20 skipped, it is at work: %v", faulty, r.AtWork(time.Now()))
 		}
 	}
@@ -325,11 +329,13 @@ func TestABridgeIsNotAtWorkWhileItSkipsOverATenthOfItsVehicles(t *testing.T) {
 func TestABridgeIsNotAtWorkWhileItSkipsAllReports(t *testing.T) {
 	r := newHarness(t)
 	for _, unusable := range []*realtime.FeedEntity{bus("a", 0, 53, ten), bus("a", noon, 53, nil)} {
-		if r.poll(feedOf(unusable)); r.AtWork(time.Now()) {
+		r.poll(feedOf(unusable))
+		if r.AtWork(time.Now()) {
 			t.Errorf("it is at work with only %v", unusable)
 		}
 	}
-	if r.poll(feedOf(bus("a", noon+1, 53, ten))); !r.AtWork(time.Now()) {
+	r.poll(feedOf(bus("a", noon+1, 53, ten)))
+	if !r.AtWork(time.Now()) {
 		t.Error("the feed has speeds again")
 	}
 }
@@ -370,7 +376,8 @@ func TestParkedVehiclesDoNotHideThatTheOthersAreSkipped(t *testing.T) {
 				buses = append(buses, bus(fmt.Sprint(id), at, 53, new(float32(0))))
 			}
 		}
-		if r.poll(feedOf(buses...)); r.AtWork(time.Now()) != (speed == 10) {
+		r.poll(feedOf(buses...))
+		if r.AtWork(time.Now()) != (speed == 10) {
 			t.Errorf("while those that drive state %v, it is at work: %v", speed, r.AtWork(time.Now()))
 		}
 	}

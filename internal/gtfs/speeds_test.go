@@ -46,7 +46,8 @@ func TestNoSpeedIsMadeUpFromOldPositionsUnderNewTimes(t *testing.T) {
 			now := feed * c.feedEvery
 			return northbound(id, now, 10*((now+id*c.stagger)/c.reportEvery*c.reportEvery))
 		})
-		if delete(speeds, 10); len(speeds) > 0 || skipped[NoFixTime] == 0 {
+		delete(speeds, 10)
+		if len(speeds) > 0 || skipped[NoFixTime] == 0 {
 			t.Errorf("%+v: buses at 10 m/s got the speeds %v, and %v were skipped", c, speeds, skipped)
 		}
 	}

@@ -105,7 +105,8 @@ func TestABridgeIsAtWorkOnlyWhileItCanReadItsFeed(t *testing.T) {
 	if r.AtWork(time.Now()) {
 		t.Error("it has fetched nothing yet")
 	}
-	if r.poll(feedOf(stating(0, 0, 10))); !r.AtWork(time.Now()) {
+	r.poll(feedOf(stating(0, 0, 10)))
+	if !r.AtWork(time.Now()) {
 		t.Error("it has read the feed")
 	}
 	r.URL = "nowhere:"

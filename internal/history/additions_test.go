@@ -75,7 +75,8 @@ func newGracedDay(t *testing.T, arrivedBefore int) gracedDay {
 	for n := range min(4, arrivedBefore) {
 		own, addition := f.bin(f.queries[0], binOfWednesday(n), 0, []uint16{1}), f.bin(f.queries[0], binOfWednesday(n), 0, []uint16{2, 3})
 		own.NextArrivalMS, addition.ArrivalMS = binOfWednesday(n+2).UnixMilli(), binOfWednesday(n+2).UnixMilli()
-		if f.check(f.Write(t.Context(), []Bin{own})); n+2 < arrivedBefore {
+		f.check(f.Write(t.Context(), []Bin{own}))
+		if n+2 < arrivedBefore {
 			f.check(f.Write(t.Context(), []Bin{addition}))
 		}
 	}

@@ -260,7 +260,8 @@ func (p *pass) add(t *term) {
 	defer s.Unlock()
 	before := s.window.Size()
 	s.add(t)
-	if p.memory.add(s.window.Size() - before); s.bins == p.period.selected[step] {
+	p.memory.add(s.window.Size() - before)
+	if s.bins == p.period.selected[step] {
 		p.answerLong(p.query, step)
 	}
 }

@@ -183,7 +183,8 @@ func (m *merging) add(ctx context.Context, in *api.BatchBin, replace bool) error
 	}
 	byManifest := map[string][]int{}
 	for i := range own {
-		if m.markFragment(&own[i], &in.NewPart); in.FromArchive {
+		m.markFragment(&own[i], &in.NewPart)
+		if in.FromArchive {
 			own[i].Manifest = FromArchive
 		} else if own[i].lacking > 1 {
 			own[i].Parts = own[i].Pack(nil)

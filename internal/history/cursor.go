@@ -227,7 +227,8 @@ func (c *cursor) decodeColumn(column int, chunk parquet.ColumnChunk) error {
 		}
 		err = c.decodePage(column, page, rows[:page.NumRows()])
 		rows = rows[page.NumRows():]
-		if parquet.Release(page); err != nil {
+		parquet.Release(page)
+		if err != nil {
 			return err
 		}
 	}

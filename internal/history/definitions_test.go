@@ -81,7 +81,8 @@ func TestADamagedDefinitionIsNeverMisread(t *testing.T) {
 			if d := f.listed()[1]; d != nil && (d.MinCount != 7 || d.ID != "q1" || d.DeletedMS != 5) {
 				t.Fatalf("damage %d gives %+v", i, d)
 			}
-			if f.check(f.DefineDeleted(t.Context(), deleted)); f.listed()[1] == nil {
+			f.check(f.DefineDeleted(t.Context(), deleted))
+			if f.listed()[1] == nil {
 				t.Fatalf("after damage %d, it is not defined again", i)
 			}
 		}

@@ -155,7 +155,8 @@ func TestDaysOfManyShortLivedQueriesExpire(t *testing.T) {
 		}
 		f.write(bins...)
 	}
-	if f.check(f.Compact(t.Context(), saturday, saturday.AddDate(0, 0, -2))); f.count("day=") != 3 {
+	f.check(f.Compact(t.Context(), saturday, saturday.AddDate(0, 0, -2)))
+	if f.count("day=") != 3 {
 		t.Errorf("%d days are kept", f.count("day="))
 	}
 }
@@ -167,7 +168,8 @@ func TestADeletedQuerysRecordStaysWhileItHasBins(t *testing.T) {
 	f.keepDeleted(f.queries[1])
 	f.check(f.Compact(t.Context(), tuesday, tuesday.AddDate(0, 0, -30)))
 	found, err := f.ListDeleted(t.Context(), "", 10, func(uint64, uint64) bool { return true })
-	if f.check(err); len(found) != 1 || found[0].ID != "q0" {
+	f.check(err)
+	if len(found) != 1 || found[0].ID != "q0" {
 		t.Errorf("the records are %v", found)
 	}
 }
@@ -200,7 +202,8 @@ func TestFilesWithoutChecksumsStayReadable(t *testing.T) {
 	if got := f.ask(twoHours); got[0][0].Status != answer.Empty || got[39][0].Status != answer.OK || !reflect.DeepEqual(got, want) {
 		t.Error("the answers differ")
 	}
-	if f.check(f.Compact(t.Context(), later, saturday)); f.recorded() != len(bins)/2 {
+	f.check(f.Compact(t.Context(), later, saturday))
+	if f.recorded() != len(bins)/2 {
 		t.Errorf("%d bins are recorded", f.recorded())
 	}
 }
@@ -224,7 +227,8 @@ func TestNoFlippedBitGivesAWrongNumberFailsTheStoreOrExhaustsMemory(t *testing.T
 	name, want := f.write(bins...), f.ask(firstBin)
 	today := f.files.Files()[name]
 	for version, whole := range map[string][]byte{"with checksums": today, "without": withoutChecksums(today)} {
-		if f.check(f.files.Write(t.Context(), name, whole)); want[0][0].Count != 300 || !reflect.DeepEqual(f.ask(firstBin), want) {
+		f.check(f.files.Write(t.Context(), name, whole))
+		if want[0][0].Count != 300 || !reflect.DeepEqual(f.ask(firstBin), want) {
 			t.Fatalf("%s, the file cannot be read", version)
 		}
 		for bit := 0; bit < 8*len(whole); bit += long.Choose(7, 1) {
@@ -404,7 +408,8 @@ func TestBinsThatAreRemovedWhileAnotherNodeRewritesThemStayRemoved(t *testing.T)
 		if a := f.ask(api.HistoryRequest{}); a[1][0].Status != answer.Incomplete || a[1][0].Covered != 0 || a[2][0].Status != answer.OK {
 			t.Errorf("after %s: %+v", name, a)
 		}
-		if f.check(f.Compact(t.Context(), later, saturday)); f.count(tombstoneFolder) > 0 {
+		f.check(f.Compact(t.Context(), later, saturday))
+		if f.count(tombstoneFolder) > 0 {
 			t.Errorf("after %s, a tombstone stays", name)
 		}
 	}
@@ -427,7 +432,8 @@ func TestATombstoneStaysWhileMergersMayMakeADeletedQuerysBins(t *testing.T) {
 	f.check(f.Remove(t.Context(), f.keepDeleted(f.queries[0])))
 	for left, unrecorded := range slices.Backward([]reading.Second{0, reading.Second(tuesday.Unix())}) {
 		f.FirstUnreleased = unrecorded
-		if f.check(f.Compact(t.Context(), later, saturday)); f.count(tombstoneFolder) != left {
+		f.check(f.Compact(t.Context(), later, saturday))
+		if f.count(tombstoneFolder) != left {
 			t.Errorf("with bins to make up to %d, %d tombstones are left", unrecorded, f.count(tombstoneFolder))
 		}
 	}
@@ -438,7 +444,8 @@ func TestATombstoneSparesAQueryThatStandsAgain(t *testing.T) {
 	f.check(f.Remove(t.Context(), f.keepDeleted(f.queries[0])))
 	f.write(f.bin(f.queries[0], saturday, 0, nil))
 	f.Standing = map[uint64]bool{1: true}
-	if f.check(f.Compact(t.Context(), later, saturday)); f.recorded() != 1 {
+	f.check(f.Compact(t.Context(), later, saturday))
+	if f.recorded() != 1 {
 		t.Error("its bin is gone")
 	}
 }
@@ -451,7 +458,8 @@ func TestALaterImportReplacesOneWhoseClockWasAhead(t *testing.T) {
 		want       uint64
 	}{{later.UnixMilli(), []uint16{1}, 1}, {tuesday.UnixMilli(), []uint16{2, 2}, 2}, {tuesday.UnixMilli(), []uint16{3, 3, 3}, 3}, {BeforeAllImports, nil, 3}} {
 		_, err := f.writeImport(t.Context(), []Bin{f.bin(f.queries[0], saturday, c.importedMS, c.speeds)}, "", nil)
-		if f.check(err); f.ask(firstBin)[0][0].Count != c.want {
+		f.check(err)
+		if f.ask(firstBin)[0][0].Count != c.want {
 			t.Errorf("after the import of %v: %+v", c.speeds, f.ask(firstBin)[0][0])
 		}
 	}

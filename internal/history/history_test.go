@@ -69,7 +69,8 @@ func newFixture(t testing.TB) *fixture {
 }
 
 func (f *fixture) check(err error) {
-	if f.t.Helper(); err != nil {
+	f.t.Helper()
+	if err != nil {
 		f.t.Fatal(err)
 	}
 }
@@ -182,7 +183,8 @@ func TestAStepWithMissingBinsIsIncompleteUnlessPartialAndItHasSome(t *testing.T)
 	}
 	r.Partial = true
 	a := f.ask(r)[0]
-	if f.compare(a[1], func(time.Time) bool { return true }); a[0].Status != answer.Incomplete || a[0].Covered != 0 || a[1].Observed != 0.75 {
+	f.compare(a[1], func(time.Time) bool { return true })
+	if a[0].Status != answer.Incomplete || a[0].Covered != 0 || a[1].Observed != 0.75 {
 		t.Errorf("%+v", a)
 	}
 	f.queries[0].MinCount = a[1].Count + 1
@@ -201,7 +203,8 @@ func TestSumsThatLackBinsAreHeldOnlyWithinTheMemory(t *testing.T) {
 	f.check(f.Write(t.Context(), bins))
 	for step, want := range map[int64]error{3600: nil, 2 * 86400: ErrTooLarge} {
 		p, err := NewPeriod(&api.HistoryRequest{FromMS: tuesday.UnixMilli(), ToMS: tuesday.AddDate(0, 0, 200).UnixMilli(), StepS: step}, binS)
-		if f.check(err); !errors.Is(f.Answer(t.Context(), f.queries, p, func(*Answer) {}), want) {
+		f.check(err)
+		if !errors.Is(f.Answer(t.Context(), f.queries, p, func(*Answer) {}), want) {
 			t.Errorf("steps of %d s do not give %v", step, want)
 		}
 	}
@@ -230,7 +233,8 @@ func TestARecordedBinBeatsImportsAndALaterImportAnEarlierOne(t *testing.T) {
 	}
 	for range 2 {
 		a := f.ask(api.HistoryRequest{FromMS: last.UnixMilli(), ToMS: tuesday.UnixMilli() + 1000*binS})[0][0]
-		if f.compare(a, func(at time.Time) bool { return !at.Before(last) }); a.Imported != 0.5 {
+		f.compare(a, func(at time.Time) bool { return !at.Before(last) })
+		if a.Imported != 0.5 {
 			t.Errorf("%+v", a)
 		}
 		f.check(f.Compact(t.Context(), later, saturday))
@@ -280,7 +284,8 @@ func TestReadersAndCompactorsMayAllRunAtOnce(t *testing.T) {
 			t.Error("the answers differ")
 		}
 	}
-	if all.Wait(); !reflect.DeepEqual(f.ask(hourly), want) {
+	all.Wait()
+	if !reflect.DeepEqual(f.ask(hourly), want) {
 		t.Error("the answers differ afterwards")
 	}
 }
@@ -384,7 +389,8 @@ func TestBinsComeBackAsTheyWereWrittenAcrossPagesGroupsAndFiles(t *testing.T) {
 	}
 	f.check(f.Write(t.Context(), bins))
 	files, err := f.History.files(t.Context(), 0)
-	if f.check(err); len(files) != 2 {
+	f.check(err)
+	if len(files) != 2 {
 		t.Errorf("%d files", len(files))
 	}
 	f.check(f.read(t.Context(), 0, files, &everything, func(b *Bin) {
@@ -406,7 +412,8 @@ func TestAnImportIsToldWhichOfItsBinsNoAnswerWouldUse(t *testing.T) {
 	q.Created = saturday.UnixMilli() - 1
 	wanted, recorded, err := f.unrecorded(t.Context(), []Bin{beforeTheQuery, inStore, lost, stillToCome},
 		&Destination{Queries: []*view.Query{q}, Bin: binS, Retained: reading.Second(retained.Unix())}, true)
-	if f.check(err); !reflect.DeepEqual(wanted, []Bin{beforeTheQuery, lost}) || !reflect.DeepEqual(recorded, []Bin{inStore, stillToCome}) {
+	f.check(err)
+	if !reflect.DeepEqual(wanted, []Bin{beforeTheQuery, lost}) || !reflect.DeepEqual(recorded, []Bin{inStore, stillToCome}) {
 		t.Errorf("%+v are wanted, and %+v recorded", wanted, recorded)
 	}
 }

@@ -46,7 +46,8 @@ func Imported(q *view.Query, counts *api.ImportedBin, seconds int, importedMS in
 		if speed == 0 {
 			totals.Standing = count
 		}
-		if totals.Add(sketch.Totals{Count: count, Weight: weight, Sum: weight * uint64(speed)}); weight > 0 {
+		totals.Add(sketch.Totals{Count: count, Weight: weight, Sum: weight * uint64(speed)})
+		if weight > 0 {
 			entries = append(entries, sketch.Entry{Speed: reading.Speed(speed), Weight: weight})
 		}
 	}

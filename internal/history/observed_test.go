@@ -22,7 +22,8 @@ func TestAStepAddsUpWhatItsBinsObservedAlsoAfterCompaction(t *testing.T) {
 	} {
 		b := f.bin(q, tuesday.Add(time.Duration(i)*binS*time.Second), 0, []uint16{0, 0, 0, 900})
 		b.WithoutHeading, b.WithoutClass = 5, 0
-		if b.Observe(facts); i == 3 {
+		b.Observe(facts)
+		if i == 3 {
 			b.Standing = unknownStanding
 			b.forgetUnjudged()
 		}

@@ -143,7 +143,8 @@ func (b *Bin) join(parts []Bin, epsilon float64) (err error) {
 		}
 		b.Observed = min(b.Observed, part.Observed)
 	}
-	if b.Fill(sketch.Merge(epsilon, panes...)); b.Count > math.MaxUint32 {
+	b.Fill(sketch.Merge(epsilon, panes...))
+	if b.Count > math.MaxUint32 {
 		return ErrMalformed
 	} else if b.Count > 0 {
 		b.Observed = float64(b.Count) / (float64(b.Count) + lacking)

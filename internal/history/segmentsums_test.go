@@ -41,7 +41,8 @@ func newRoadFixture(t testing.TB, segments, binS, lateS int) *roadFixture {
 }
 
 func (f *roadFixture) check(err error) {
-	if f.t.Helper(); err != nil {
+	f.t.Helper()
+	if err != nil {
 		f.t.Fatal(err)
 	}
 }

@@ -250,7 +250,8 @@ func (s *summer) flush() {
 }
 
 func (s *summer) finish() error {
-	if s.flush(); s.err != nil {
+	s.flush()
+	if s.err != nil {
 		return s.err
 	}
 	return s.writer.finish(s.ctx, math.MaxUint64)

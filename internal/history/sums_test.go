@@ -156,7 +156,8 @@ func TestSumsAreNotUsedWhereTheBinsWouldSayOtherwise(t *testing.T) {
 	}
 
 	f.check(f.Remove(ctx, f.keepDeleted(f.queries[0])))
-	if f.sameAsBins(allFebruary, later, "s"); f.count(sumsFolder) > 0 {
+	f.sameAsBins(allFebruary, later, "s")
+	if f.count(sumsFolder) > 0 {
 		t.Error("sums of a removed query are kept")
 	}
 }
@@ -204,7 +205,8 @@ func TestABucketIsAskedLittle(t *testing.T) {
 	f.check(f.Sum(ctx, now))
 	requests.Store(0)
 	f.check(f.Compact(ctx, now, time.Time{}))
-	if f.check(f.Sum(ctx, now)); requests.Load() > 6 {
+	f.check(f.Sum(ctx, now))
+	if requests.Load() > 6 {
 		t.Errorf("finding nothing to do takes %d requests", requests.Load())
 	}
 	requests.Store(0)

@@ -37,7 +37,8 @@ func (f *file) See(rows []readfile.Row) {
 	defer f.mu.Unlock()
 	for i := range rows {
 		if r := &rows[i]; !r.Unreadable {
-			if f.note(&r.Reading); f.last == nil || byVehicleAndTime(r.Reading, *f.last) < 0 {
+			f.note(&r.Reading)
+			if f.last == nil || byVehicleAndTime(r.Reading, *f.last) < 0 {
 				f.sample = append(f.sample, r.Reading)
 			}
 		}
@@ -57,7 +58,8 @@ func (f *file) trim() {
 // End implements readfile.Watcher.
 func (f *file) End() {
 	f.trim()
-	if f.add(f.sample); !travel(f.sample) {
+	f.add(f.sample)
+	if !travel(f.sample) {
 		f.drives = 0
 	}
 	const enoughVehicles = 20

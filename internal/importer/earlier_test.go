@@ -147,7 +147,8 @@ func TestFilesThatOverlapAtTheirEdgesCountEachReadingOnceInAnyOrder(t *testing.T
 		}
 		c := newCluster(t)
 		for n, i := range append(random.Perm(4), random.Perm(4)...) {
-			if c.take(nil, files[i]); n%3 == 2 {
+			c.take(nil, files[i])
+			if n%3 == 2 {
 				must(0, c.Compact(t.Context(), time.Now().Add(time.Hour), time.Time{}))
 			}
 		}
@@ -228,7 +229,8 @@ func TestFingerprintsGoWithTheBinsThatReferToThem(t *testing.T) {
 	c.take(nil, drive(1, 0, 1800, 5))
 	once := len(c.files())
 	c.take(nil, drive(1, 0, 1800, 6))
-	if must(0, c.Compact(t.Context(), time.Now().Add(time.Hour), time.Time{})); len(c.files()) != once {
+	must(0, c.Compact(t.Context(), time.Now().Add(time.Hour), time.Time{}))
+	if len(c.files()) != once {
 		t.Errorf("the store has %q", slices.Sorted(maps.Keys(c.files())))
 	}
 }

@@ -154,7 +154,8 @@ func (im *Importer) add(rows []readfile.Row) error {
 		case !r.HasTime:
 			im.timeless++
 		default:
-			if im.addUnreadable(r, r.Time); r.OrTime != 0 {
+			im.addUnreadable(r, r.Time)
+			if r.OrTime != 0 {
 				im.addUnreadable(r, r.OrTime)
 			}
 		}

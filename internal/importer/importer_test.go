@@ -252,7 +252,8 @@ a,DAYT10:04:55Z,0.01,0.01,0,NA,bus
 b,DAYT10:04:50Z,0.01,0.0101,5,180,bus
 b,DAYT10:04:55Z,0.01,0.01,0,,bus
 `)
-	if o.want(t, map[string]string{"all": "4 1", "north": "2 1"}); o.KeptHeadings != 3 {
+	o.want(t, map[string]string{"all": "4 1", "north": "2 1"})
+	if o.KeptHeadings != 3 {
 		t.Errorf("%+v", o.Result)
 	}
 }

@@ -14,7 +14,8 @@ func TestABatchThatMeetsMoreStoredBinsThanFitTheGatewayIsSentInPieces(t *testing
 	c, first, other := newCluster(t), drive(1, 0, 3600, 5), drive(2, 0, 3600, 9)
 	c.take(nil, first)
 	c.MaxBytes = 5000
-	if c.take(additional, other); c.tooLarge == 0 {
+	c.take(additional, other)
+	if c.tooLarge == 0 {
 		t.Error("the gateway held all the stored bins at once")
 	}
 	c.MaxBytes = 0
@@ -40,7 +41,8 @@ func TestStreetsThatHaveFewOfTheRowsShareABatch(t *testing.T) {
 		for _, start := range starts {
 			im.bins[start] = &held{readings: list{length: 6000, last: slices.Repeat([]reading.Reading{{Position: grid.Point{X: units, Y: units}}}, 6000)}}
 		}
-		if must(0, im.measureCounts()); len(im.batches(starts)) != want {
+		must(0, im.measureCounts())
+		if len(im.batches(starts)) != want {
 			t.Errorf("with the rows at %v the batches are %v", at, im.batches(starts))
 		}
 	}

@@ -141,7 +141,8 @@ func (s *Source) newReplayer(task task) (*replayer, error) {
 // replay sends the backlog until ctx ends, as fast as the stations take it.
 func (r *replayer) replay(ctx context.Context, sending context.Context, fail func(error)) {
 	for ctx.Err() == nil {
-		if r.assign(); len(r.passes) == 0 || !r.hasRoom(time.Now()) {
+		r.assign()
+		if len(r.passes) == 0 || !r.hasRoom(time.Now()) {
 			load.SleepUntil(ctx, time.Now().Add(linger))
 			continue
 		}

@@ -25,7 +25,8 @@ func TestAFloodOfOldReadingsIsLeftToTheBacklogAndIsNotCommittedBeforeThatIsSettl
 	for offset, full := range []int64{0, 1, 1, 0, 1, 0} {
 		s.live.unsettled.Store(full * maxUnsettled)
 		b := s.read(t.Context(), lastMessage(int64(offset)))
-		if b.ranges[0].from.release(); len(b.readings) != 2-int(full) {
+		b.ranges[0].from.release()
+		if len(b.readings) != 2-int(full) {
 			t.Fatalf("of message %d, %d readings are sent", offset, len(b.readings))
 		}
 		records = append(records, &kgo.Record{Offset: int64(offset), Value: []byte{byte(offset)}})

@@ -74,7 +74,8 @@ func TestTheLiveReaderLearnsTheHeadingOfAStandingVehicleFromTheBacklog(t *testin
 
 func TestAVehiclesReadingsInSeveralPartitionsAreFollowedInOrderOfTime(t *testing.T) {
 	s, b := newSource(), batch{readings: []reading.Reading{stands(1), drives(0, east)}, ranges: make([]offsetRange, 2)}
-	if s.fillHeadings(&s.live, b); b.readings[0].Attributes != east || b.readings[1].Attributes != east {
+	s.fillHeadings(&s.live, b)
+	if b.readings[0].Attributes != east || b.readings[1].Attributes != east {
 		t.Errorf("%+v are sent", b.readings)
 	}
 }

@@ -60,7 +60,8 @@ func (s *Source) renewals(ctx context.Context, brokers kmsg.Requestor) (all []le
 				r.Parts = append(r.Parts, int(p.Partition))
 			}
 		}
-		if slices.Sort(r.Parts); len(r.Parts) > 0 {
+		slices.Sort(r.Parts)
+		if len(r.Parts) > 0 {
 			all = append(all, r)
 		}
 	}

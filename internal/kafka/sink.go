@@ -137,7 +137,8 @@ func (s *Sink) readPart(ctx context.Context, from, to map[int32]int64, latest ma
 	for len(unread) > 0 {
 		poll, cancel := context.WithTimeout(ctx, patience)
 		fetches := consumer.PollFetches(poll)
-		if cancel(); fetches.Err() != nil {
+		cancel()
+		if fetches.Err() != nil {
 			return nil, fmt.Errorf("reading where it ends: %w", fetches.Err())
 		}
 		for r := range fetches.RecordsAll() {

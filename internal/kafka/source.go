@@ -135,7 +135,8 @@ func (s *Source) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		fetches := s.live.consumer.PollFetches(ctx)
 		b := s.read(ctx, fetches)
-		if s.live.consumer.AllowRebalance(); ctx.Err() == nil {
+		s.live.consumer.AllowRebalance()
+		if ctx.Err() == nil {
 			s.handleErrors(&s.live, fetches, fail)
 		}
 		s.settle(sending, &s.live, b, s.Stations.Schedule().First(), fail)

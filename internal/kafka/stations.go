@@ -157,7 +157,8 @@ func (s *Stations) settle(ctx context.Context, readings []reading.Reading, tally
 				lateness.Note(status, sent.UnixMilli()-readings[i].Time)
 			}
 		}
-		if tally.addStatuses(&counts, lateness, s.Schedule()); len(again) == 0 || err != nil {
+		tally.addStatuses(&counts, lateness, s.Schedule())
+		if len(again) == 0 || err != nil {
 			return len(again), err
 		}
 		readings = again

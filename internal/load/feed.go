@@ -157,7 +157,8 @@ func (r request) resend(f *feed, shed []int32) {
 	}
 	r.indexes, r.duplicate = shed, true
 	time.AfterFunc(pause, func() {
-		if f.enqueue(r); !f.paced.Load() {
+		f.enqueue(r)
+		if !f.paced.Load() {
 			f.flush()
 		}
 	})

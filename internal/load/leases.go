@@ -78,7 +78,8 @@ func (l *Leases) Renew(ctx context.Context, r lease.Renewal) {
 		} else { // Its neighbours in the list may share its fault.
 			l.at = (at + 1 + rand.N(max(1, len(stations)-1))) % len(stations)
 		}
-		if l.mu.Unlock(); taken {
+		l.mu.Unlock()
+		if taken {
 			return
 		}
 	}

@@ -156,7 +156,8 @@ func (s *Sender) Connect(stations []int) error {
 			})
 		}
 	}
-	if dialling.Wait(); reached.Load() {
+	dialling.Wait()
+	if reached.Load() {
 		return nil
 	}
 	return *failure.Load()

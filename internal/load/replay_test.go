@@ -68,7 +68,8 @@ func TestCSVAndParquetReplayTheSameReadings(t *testing.T) {
 				{Vehicle: 90817, Time: 99_960, Position: client.Position{X: -30_999_000, Y: 533_001_000}, Speed: 250}}},
 		} {
 			got := &StationSecond{Station: want.Station, Second: want.Second}
-			if replay.Source(got); !slices.Equal(got.Readings, want.Readings) || !slices.Equal(got.ReceivedMS, want.ReceivedMS) {
+			replay.Source(got)
+			if !slices.Equal(got.Readings, want.Readings) || !slices.Equal(got.ReceivedMS, want.ReceivedMS) {
 				t.Errorf("got %v at %v, want %v", got.Readings, got.ReceivedMS, want.Readings)
 			}
 		}

@@ -25,7 +25,8 @@ func TestADeletedQueryThatWaitsForTheStoreIsNotKeptCompiled(t *testing.T) {
 	w.run(5)
 	w.addQuery(view.Query{Spec: view.Spec{Area: northEast}}) // It takes the other's place in the lists that are used again.
 	w.run(25)
-	if runtime.GC(); cover.Value() != nil {
+	runtime.GC()
+	if cover.Value() != nil {
 		t.Error("the merger still has its cover")
 	}
 	w.kill("a") // with the bins that were queued
@@ -78,7 +79,8 @@ func TestDeletedQueriesThatWaitForTheStoreStayWithinAMergersMemory(t *testing.T)
 	w.files.Before = nil
 	w.run(200)
 	w.change(&view.Update{Deleted: view.Changes[string, view.Deleted]{Drop: slices.Collect(maps.Keys(w.view.Deleted))}})
-	if w.run(1); w.room().MemoryUsed != 0 {
+	w.run(1)
+	if w.room().MemoryUsed != 0 {
 		t.Errorf("%d bytes are taken once the rows are released", w.room().MemoryUsed)
 	}
 	for i, r := range all {

@@ -105,7 +105,8 @@ func TestANewLayoutTakesOverWithoutLosingAWindow(t *testing.T) {
 		return p.Layout == 2 && p.Backfilling == 0 && p.Newest >= w.second()-2
 	}
 	for !caughtUp("a") || !caughtUp("b") {
-		if w.run(0.1); w.now > 70*time.Second {
+		w.run(0.1)
+		if w.now > 70*time.Second {
 			t.Fatalf("still %+v and %+v", w.hosts["a"].load(), w.hosts["b"].load())
 		}
 	}
@@ -156,7 +157,8 @@ func TestATransfersDestinationIsSubscribedToBeforeItsFirstSeal(t *testing.T) {
 	r := w.addQuery(view.Query{Spec: view.Spec{Area: southWest}})
 	w.run(15 - w.now.Seconds()) // to before a speculative frame
 	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xff, To: 8}
-	if w.run(0.49); len(w.subscriptions[subscriber{"a", 8}].groups) == 0 {
+	w.run(0.49)
+	if len(w.subscriptions[subscriber{"a", 8}].groups) == 0 {
 		t.Error("the first second will have to be fetched")
 	}
 	w.run(6)

@@ -82,7 +82,8 @@ func TestAQueryThatTrafficMakesExpensiveIsDeferredThenSuspendedAloneAndRecovers(
 		w.hot = step.hot
 		var got []answer.Service
 		for range 8 {
-			if w.run(1); loose.usage.Service != answer.Prompt {
+			w.run(1)
+			if loose.usage.Service != answer.Prompt {
 				t.Fatalf("the other query's usage is %+v", loose.usage)
 			}
 			got = append(got, exact.usage.Service)
@@ -116,12 +117,14 @@ func TestQueriesThatOverrunTogetherTakeOnlyTheSlackFromTheOthers(t *testing.T) {
 		longest = max(longest, m.config.Clock()-began)
 	}
 	// Together they take over 200 ms.
-	if w.run(7); longest > 100*time.Millisecond {
+	w.run(7)
+	if longest > 100*time.Millisecond {
 		t.Errorf("the merger was busy for %v at once", longest)
 	}
 	w.wantComplete(victim, 2, 9, prompt)
 	for _, r := range hostile {
-		if w.wantComplete(r, 5, 9, normal); r.usage.Service != answer.Deferred {
+		w.wantComplete(r, 5, 9, normal)
+		if r.usage.Service != answer.Deferred {
 			t.Errorf("the usage is %+v", r.usage)
 		}
 	}
@@ -153,7 +156,8 @@ func TestAPauseInTheMiddleOfAQueryDoesNotSuspendIt(t *testing.T) {
 		advance()
 		pause = 0
 	}
-	if w.run(8); testutil.ToFloat64(overruns) != 1 || r.usage.Service != answer.Prompt {
+	w.run(8)
+	if testutil.ToFloat64(overruns) != 1 || r.usage.Service != answer.Prompt {
 		t.Errorf("it overran %v times, and its usage is %+v", testutil.ToFloat64(overruns), r.usage)
 	}
 	w.wantComplete(r, 2, 12, normal)
@@ -302,7 +306,8 @@ func TestQueriesThatAllGrowInOneSecondNeverExceedTheMemory(t *testing.T) {
 		t.Fatal("they do not fit on a quiet road")
 	}
 	w.hot = 3000
-	if w.run(6); m.budget.Queries(answer.Suspended) == 0 {
+	w.run(6)
+	if m.budget.Queries(answer.Suspended) == 0 {
 		t.Fatal("they fit on a busy road")
 	}
 	w.wantComplete(growing, 2, 25, prompt)

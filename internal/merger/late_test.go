@@ -191,7 +191,8 @@ func TestAMissingFrameMakesIncompleteOnlyTheWindowsThatItCanAddTo(t *testing.T) 
 				t.Errorf("%+v after %v", h.Answer, h.late)
 			}
 		}
-		if w.wantInOrder(r); !slices.Equal(got, want) {
+		w.wantInOrder(r)
+		if !slices.Equal(got, want) {
 			t.Errorf("with a window of %d s, the incomplete ones end at %v", r.Window, got)
 		}
 	}
@@ -366,7 +367,8 @@ func TestADiscardedSecondsDelayedReadingsCountOnce(t *testing.T) {
 		w.run(4)
 		w.slowFetches[0], w.ignoreRequests = false, false
 		w.run(25)
-		if w.wantComplete(r, 11, 30, forever); testutil.ToFloat64(w.hosts["a"].merger.metrics.unusable) == 0 {
+		w.wantComplete(r, 11, 30, forever)
+		if testutil.ToFloat64(w.hosts["a"].merger.metrics.unusable) == 0 {
 			t.Error("no second was discarded")
 		}
 	})

@@ -80,7 +80,8 @@ func TestAMergerThatRestartsWithAFarLowerLimitKeepsWithinItOrStopsAndSaysSo(t *t
 		var reason string
 		w.config.MemoryLimit, w.onFail = lower, func(err error) { reason = err.Error() }
 		w.outage("a", 1)
-		if w.run(5); w.room().MemoryUsed > lower {
+		w.run(5)
+		if w.room().MemoryUsed > lower {
 			t.Errorf("%d queries take %d bytes", queries, w.room().MemoryUsed)
 		}
 		if strings.Contains(reason, "--memory-mb") != stops {
@@ -103,7 +104,8 @@ func TestAMergerWhosePartnerHasFarMoreMemoryKeepsWithinItsOwn(t *testing.T) {
 		w.addQueries(batch, smallQuery)
 		w.run(2)
 	}
-	if w.run(5); w.room().MemoryUsed > small || admitted == 0 {
+	w.run(5)
+	if w.room().MemoryUsed > small || admitted == 0 {
 		t.Errorf("its %d queries take %d bytes", admitted, w.room().MemoryUsed)
 	}
 }

@@ -227,7 +227,8 @@ func TestOpenReadingsThatDoNotFitAreFiledInstead(t *testing.T) {
 	opening := w.hosts["a"].merger.engines[0].opening
 	opening.room = 40_000
 	for range 150 {
-		if w.run(1); opening.store.Size() > opening.room*11/10 {
+		w.run(1)
+		if opening.store.Size() > opening.room*11/10 {
 			t.Fatalf("the store has %d bytes", opening.store.Size())
 		}
 	}

@@ -96,7 +96,8 @@ func (w *harness) seal(s reading.Second) {
 		if w.unsaved != nil {
 			without, sent = w.unsaved(&f)
 		}
-		if w.noteObservation(f); !sent {
+		w.noteObservation(f)
+		if !sent {
 			continue
 		}
 		f.Shares = slices.DeleteFunc(slices.Clone(f.Shares), func(s frame.Share) bool { return slices.Contains(without, s.Cell) })

@@ -104,7 +104,8 @@ func TestAQueryWithALongRefreshIsNotTouchedBetweenItsSteps(t *testing.T) {
 		return testutil.ToFloat64(builds.WithLabelValues("live")) + testutil.ToFloat64(builds.WithLabelValues("background"))
 	}
 	before := count()
-	if w.run(120); count()-before != 2 {
+	w.run(120)
+	if count()-before != 2 {
 		t.Errorf("two minutes took %v builds", count()-before)
 	}
 	w.wantComplete(r, 2, 180, prompt)

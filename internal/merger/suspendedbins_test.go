@@ -68,7 +68,8 @@ func TestSuspendedQueriesWhoseBinsTakeTooLongHoldUpNoOthersAndFillNoDisk(t *test
 	w, _ := overrun(t)
 	plain := w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(0, 0, 1, 1)}})
 	for range 20 {
-		if w.run(100); w.second()-w.view.Cluster.Recorded > 500 {
+		w.run(100)
+		if w.second()-w.view.Cluster.Recorded > 500 {
 			t.Fatalf("the frames of %d s are held", w.second()-w.view.Cluster.Recorded)
 		}
 	}
@@ -122,7 +123,8 @@ func TestEachBinThatASuspensionCostsIsAnnouncedBeforeItsFramesAreReleased(t *tes
 			t.Fatal(err)
 		}
 	}
-	if t.Logf("%d bins were given up, and %d made", lost.Load(), made.Load()); lost.Load() == 0 || made.Load() == 0 {
+	t.Logf("%d bins were given up, and %d made", lost.Load(), made.Load())
+	if lost.Load() == 0 || made.Load() == 0 {
 		t.Error("the queries were to lose only some of their bins")
 	}
 }

@@ -62,7 +62,8 @@ func (r *Report) Describe(w io.Writer) {
 		}
 	}
 	fmt.Fprintf(w, "Read %d rows, and left out %d.\n", r.Rows, r.RowsLeftOut())
-	if list(r.LeftOut); len(r.Assumed) > 0 {
+	list(r.LeftOut)
+	if len(r.Assumed) > 0 {
 		fmt.Fprintln(w, "In some rows a value was assumed.")
 		list(r.Assumed)
 	}

@@ -79,7 +79,8 @@ func TestASlotHasOneOwnerWhenItsHomeStartsAgainWithoutACutOffBorrower(t *testing
 				c.Run(10 * sec)
 				last := c.stop()
 				c.Run(run.borrower + time.Duration(run.graceMS)*ms + 30*sec)
-				if c.audit(last); c.taken(3, 0) == 0 || c.taken(0, 9) == 0 {
+				c.audit(last)
+				if c.taken(3, 0) == 0 || c.taken(0, 9) == 0 {
 					t.Fatal("nothing was lent")
 				}
 				c.awaitEpoch(0, 2)
@@ -108,7 +109,8 @@ func TestLoansGoOnWithoutACoordinator(t *testing.T) {
 	c.Run(3 * sec)
 	c.Host(coordinatorName).Kill()
 	c.Run(18 * sec)
-	if c.finish(550 * ms); c.taken(3, 0) < 20 {
+	c.finish(550 * ms)
+	if c.taken(3, 0) < 20 {
 		t.Errorf("the borrower has had the slots in %d seconds", c.taken(3, 0))
 	}
 }
@@ -138,7 +140,8 @@ func TestLoansInBothDirectionsGoOnAfterATakeover(t *testing.T) {
 	c.first = max(c.awaitEpoch(0, 2), c.awaitEpoch(5, 2))
 	c.Run(16 * sec)
 	lent, borrowed := c.taken(3, 0), c.taken(0, 9)
-	if c.audit(c.stop()); c.taken(3, 0) < lent+9 || c.taken(0, 9) < borrowed+9 {
+	c.audit(c.stop())
+	if c.taken(3, 0) < lent+9 || c.taken(0, 9) < borrowed+9 {
 		t.Error("the loans have stopped")
 	}
 }
@@ -161,7 +164,8 @@ func TestAStolenStationCanLendOnlyTheSlotsOfItsOwnGroups(t *testing.T) {
 			c.drive(c.nodes...)
 			c.lend(0, view.Transfer{To: 3, Slots: reading.AllSlots})
 			c.Run(3 * sec)
-			if c.lend(0); run.hasLeft {
+			c.lend(0)
+			if run.hasLeft {
 				c.ask(control.Request{Drain: &c.nodes[run.thief].Name})
 			}
 			c.Run(20 * sec)
@@ -172,7 +176,8 @@ func TestAStolenStationCanLendOnlyTheSlotsOfItsOwnGroups(t *testing.T) {
 			})
 			c.Run(3 * sec)
 			c.lend(0, view.Transfer{To: 4, Slots: half})
-			if c.finish(600 * ms); c.taken(4, 0) == 0 {
+			c.finish(600 * ms)
+			if c.taken(4, 0) == 0 {
 				t.Error("the next plan is not carried out")
 			}
 		})

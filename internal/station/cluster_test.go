@@ -151,7 +151,8 @@ func (c *cluster) startCoordinator() {
 func (c *cluster) ask(r control.Request) {
 	var reply *control.Reply
 	c.Host(coordinatorName).Do(func(node.Now) { c.coordinator.Handle(&r, func(r *control.Reply) { reply = r }) })
-	if c.await(10*sec, "a reply", func() bool { return reply != nil }); reply.Failure != nil {
+	c.await(10*sec, "a reply", func() bool { return reply != nil })
+	if reply.Failure != nil {
 		c.Fatal(reply.Failure)
 	}
 }
@@ -170,7 +171,8 @@ func (c *cluster) awaitHealth(limit time.Duration) {
 	end := c.Elapsed() + limit
 	for _, n := range c.nodes {
 		for n.Running() && n.health() != nil {
-			if c.Run(100 * ms); c.Elapsed() >= end {
+			c.Run(100 * ms)
+			if c.Elapsed() >= end {
 				c.Fatalf("at %v, %s is not healthy: %v", c.Elapsed(), n.Name, n.health())
 			}
 		}

@@ -50,7 +50,8 @@ func throughChangesOfWriter(t *testing.T, begin func(*testing.T, *cluster, *test
 				c := newCluster(t, seed, func(f *city.File) { f.GraceMS = []int{500, 500, 6000}[seed%3] })
 				router := c.others(c.members(0)...)[0]
 				feed, check := begin(t, c, router)
-				if c.Every(100*ms, feed); seed%2 == 1 {
+				c.Every(100*ms, feed)
+				if seed%2 == 1 {
 					c.Every(100*ms, func() { router.offer(c.reading(0, c.Millis())) })
 				}
 				c.Run(3*sec + c.Between(0, sec))

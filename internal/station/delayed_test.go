@@ -45,7 +45,8 @@ func (n *testNode) storedFrames(from, through reading.Second) iter.Seq[frame.Fra
 			read := n.frames.Read(wire.Series{}, at, at)
 			frames := read.Run()
 			more := len(frames) == 0 || yield(frame.Reopen(frames[0]))
-			if read.Finish(); !more {
+			read.Finish()
+			if !more {
 				return
 			}
 		}
@@ -201,7 +202,8 @@ func TestAWriterNapsButNeverAcrossACommitOrASeal(t *testing.T) {
 			n.offer(c.reading(0, c.Millis()-5000), c.reading(0, c.Millis()-300))
 		}
 	})
-	if c.Run(10 * sec); naps < 20 || c.told[reading.Unknown] > 0 {
+	c.Run(10 * sec)
+	if naps < 20 || c.told[reading.Unknown] > 0 {
 		t.Errorf("it napped %d times, and senders were told %v", naps, c.told)
 	}
 }
@@ -263,7 +265,8 @@ func TestDelayedReadingsCountOnceAtTheAgeThatTheyAreToldThroughRandomFaults(t *t
 			c.awaitHealth(30 * sec)
 			last := c.stop()
 			c.Run(45 * sec)
-			if c.audit(last); c.told[savedDelayed] == 0 {
+			c.audit(last)
+			if c.told[savedDelayed] == 0 {
 				t.Error("no reading was delayed")
 			}
 		})
@@ -339,7 +342,8 @@ func TestNoDelayedReadingIsAddedToAFrameThatWasSentAhead(t *testing.T) {
 		}
 	}
 	c.Run(20 * sec)
-	if c.finish(520 * ms); confirmed == 0 || c.slowestAck > 650*ms {
+	c.finish(520 * ms)
+	if confirmed == 0 || c.slowestAck > 650*ms {
 		t.Errorf("%d frames were confirmed, and the slowest ack took %v", confirmed, c.slowestAck)
 	}
 }
@@ -391,7 +395,8 @@ func TestABacklogOfMinutesIsSavedOnceByANewWriterInBoundedMemoryAndDelaysNoFrame
 			}
 		}
 	}
-	if c.audit(c.stop()); most > 4*memory {
+	c.audit(c.stop())
+	if most > 4*memory {
 		t.Errorf("the index took %d bytes, for %d readings", most, len(backlog))
 	}
 }
@@ -414,7 +419,8 @@ func TestAnIndexThatIsDamagedOnDiskIsMadeAgain(t *testing.T) {
 	writer.offer(readings...)
 	c.Run(4 * sec)
 	writer.want(readings, slices.Repeat([]reading.Status{savedDelayed}, len(readings))...)
-	if c.audit(c.stop()); !strings.Contains(c.log.String(), "must be made again") {
+	c.audit(c.stop())
+	if !strings.Contains(c.log.String(), "must be made again") {
 		t.Errorf("the damage to %v was not noticed", names)
 	}
 }
@@ -464,7 +470,8 @@ func TestALongRefillHoldsUpNoBatchThatHasAnOldReading(t *testing.T) {
 	sender.want(old, reading.Unknown)
 	c.Run(2 * sec)
 	c.slowestAck = 0
-	if sender.want([]reading.Reading{old[0], c.newVehicle(0, c.Millis()-20_000)}, reading.Unknown, savedDelayed); c.slowestAck >= delayedPatience {
+	sender.want([]reading.Reading{old[0], c.newVehicle(0, c.Millis()-20_000)}, reading.Unknown, savedDelayed)
+	if c.slowestAck >= delayedPatience {
 		t.Errorf("the ack took %v", c.slowestAck)
 	}
 	c.Run(10 * sec)

@@ -146,7 +146,8 @@ func (g *group) hasMadeAll(e *epoch.Epoch) bool {
 		if seat.id != e.ID {
 			continue
 		}
-		if seat.rebuild(); seat.rebuilding || seat.writer != nil && e.AtRest() {
+		seat.rebuild()
+		if seat.rebuilding || seat.writer != nil && e.AtRest() {
 			return false
 		}
 		needsDigests = needsDigests || seat.framed < min(seat.Mark(), extentOf(e).record) && len(g.station.wanted(e)) > 0

@@ -156,7 +156,8 @@ func TestAStationThatLostItsSeatsForLaggingGetsThemBack(t *testing.T) {
 	n := c.nodes[1]
 	n.isolate()
 	c.await(60*sec, "its replacement", func() bool { return !n.hasASeat() })
-	if c.Run(40 * sec); n.hasASeat() {
+	c.Run(40 * sec)
+	if n.hasASeat() {
 		t.Error("it has seats while it is still cut off")
 	}
 	n.rejoin()

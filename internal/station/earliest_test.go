@@ -103,14 +103,16 @@ func TestAWriterThatRunsOnBeyondACutNeverReplacesADelayedReading(t *testing.T) {
 		c.Run(3 * sec)
 	}
 	send(c.nodes[3], first)
-	if send(c.nodes[0], second); !slices.Contains(saved, second.Speed) {
+	send(c.nodes[0], second)
+	if !slices.Contains(saved, second.Speed) {
 		t.Fatal("the old writer has stopped")
 	}
 	c.nodes[3].want([]reading.Reading{c.newVehicle(0, opened.Millis())}, savedDelayed) // The old writer cannot take this one.
 	heal()
 	c.nodes[0].Skew, c.nodes[1].Skew = 0, 0
 	c.Run(20 * sec)
-	if send(c.nodes[3], first); !slices.Contains(saved, first.Speed) {
+	send(c.nodes[3], first)
+	if !slices.Contains(saved, first.Speed) {
 		t.Error("after the close, the reading is still not saved")
 	}
 	c.Run(time.Duration(first.Second()+95-c.Second()) * sec)

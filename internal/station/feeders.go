@@ -21,7 +21,8 @@ func (g *group) noteFed(now node.Now, router string, b packed.Batch) {
 		if seat.writer == nil {
 			continue
 		}
-		if seat.writer.tracker.NoteFed(now, router); b != nil {
+		seat.writer.tracker.NoteFed(now, router)
+		if b != nil {
 			seat.writer.tracker.NoteBatch(now, router, b)
 		}
 	}

@@ -187,13 +187,15 @@ func TestABannedStationThatRunsOnIsNotListenedTo(t *testing.T) {
 		})
 		c.Run(3 * sec)
 	}
-	if ask(); replies != 1 {
+	ask()
+	if replies != 1 {
 		t.Fatalf("it got %d replies before the ban", replies)
 	}
 	thief.cutFromCoordinator() // or it would stop when it is told to
 	c.ask(control.Request{Ban: &control.Ban{Node: thief.Name}})
 	c.Run(3 * sec)
-	if ask(); replies != 1 {
+	ask()
+	if replies != 1 {
 		t.Error("it got a reply after the ban")
 	}
 }

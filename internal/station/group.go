@@ -95,7 +95,8 @@ func (s *Station) followGroups(now node.Now, changes view.Changes[city.StationID
 		if g == nil && concerned {
 			g = s.addGroup(now, id)
 		}
-		if s.host.SetEpochs(now, id, row.Epochs); g == nil {
+		s.host.SetEpochs(now, id, row.Epochs)
+		if g == nil {
 			continue
 		}
 		g.follow(now, row.Epochs)

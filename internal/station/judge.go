@@ -262,7 +262,8 @@ func (j *judge) judge(q *delayedBatch, fresh *packed.Filler) []reading.Status {
 		case elsewhere != ownership.NotTaken || j.writer == nil:
 			statuses[i] = elsewhere
 		case j.arrival.At-own.at <= own.late:
-			if j.writer.wantReach(j.arrival.At-own.at, j.arrival.At); !j.mayLog(j.arrival.At - own.at) {
+			j.writer.wantReach(j.arrival.At-own.at, j.arrival.At)
+			if !j.mayLog(j.arrival.At - own.at) {
 				continue
 			}
 			index.Put(k, repeats.Age(j.arrival.At-own.at))

@@ -93,7 +93,8 @@ func TestASteadyTrickleOfOldResendsIsAnsweredFromMemory(t *testing.T) {
 			}
 		}
 		got := c.nodes[3].offer(resends...)
-		if c.Run(sec); second > 35 {
+		c.Run(sec)
+		if second > 35 {
 			expect(t, got, reading.Saved, reading.Saved)
 		}
 	}
@@ -108,7 +109,8 @@ func TestASecondThatIsAskedAboutStaysInMemoryThroughASendersLongestPause(t *test
 	for range 4 {
 		got := c.nodes[3].offer(r)
 		c.Run(8 * sec)
-		if expect(t, got, reading.Saved); c.nodes[0].findGroup(0).isOnlyInLog(r.Second()) {
+		expect(t, got, reading.Saved)
+		if c.nodes[0].findGroup(0).isOnlyInLog(r.Second()) {
 			t.Fatal("the next resend needs another search")
 		}
 	}
@@ -297,7 +299,8 @@ func TestAResendWaitsForAnAbsentMemberOnlyIfNoOtherLogHasItsSecond(t *testing.T)
 			c.Run(3 * sec)
 			away.Pause()
 			c.Run(c.Between(0, 15*sec))
-			if restarted.kill(); isEmptied {
+			restarted.kill()
+			if isEmptied {
 				restarted.disk.Wipe()
 			}
 			restarted.start()

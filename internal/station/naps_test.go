@@ -29,7 +29,8 @@ func TestNapsDelayTheFirstAckAfterAFailureByNoMoreThanAnyOther(t *testing.T) {
 			}
 			mean[naps] += (c.Elapsed() - began) / phases
 		}
-		if t.Logf("%s: %v without naps, and %v with", name, mean[0], mean[1]); mean[1] > mean[0]+20*ms {
+		t.Logf("%s: %v without naps, and %v with", name, mean[0], mean[1])
+		if mean[1] > mean[0]+20*ms {
 			t.Fail()
 		}
 	}

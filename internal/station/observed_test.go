@@ -109,7 +109,8 @@ func TestALoanOfAQuietCellJustBeforeASealLeavesAllObserved(t *testing.T) {
 			c.lend(0, transfers...)
 		}
 		c.Run(6 * sec) // in which the loan runs out
-		if c.mustHaveObservedAll(); c.taken(3, 0) == 0 {
+		c.mustHaveObservedAll()
+		if c.taken(3, 0) == 0 {
 			t.Fatal("nothing was lent")
 		}
 	}
@@ -155,7 +156,8 @@ func TestResendsOfWhatWasShedMakeNoOtherSecondUnobserved(t *testing.T) {
 	}
 	c.nodes[0].offer(shed...)
 	for resend := range 12 { // the first are shed again, and the others late
-		if c.Run(sec); resend == 6 {
+		c.Run(sec)
+		if resend == 6 {
 			writer.meter = idle
 		}
 		c.nodes[0].offer(shed...)
@@ -234,7 +236,8 @@ func TestASenderIsToldHowManyReadingsOfABatchStillWait(t *testing.T) {
 	router.Do(func(now node.Now) {
 		router.OfferWithProgress(now, readings, func(n int) { waiting = n }, func([]reading.Status) {})
 	})
-	if c.Run(2 * sec); waiting != 1 {
+	c.Run(2 * sec)
+	if waiting != 1 {
 		t.Errorf("%d wait, where one is stamped ahead", waiting)
 	}
 }

@@ -41,7 +41,8 @@ func TestAStationThatIsOutvotedWithoutCoordinatorsCallsNoRecentReadingExpired(t 
 	c.Host(coordinatorName).Kill()
 	c.Run(5 * sec)
 	c.Every(100*ms, func() { c.nodes[0].offer(saved...) })
-	if c.skewPartnersOfTheFirst(time.Hour); c.told[reading.Expired] > 0 {
+	c.skewPartnersOfTheFirst(time.Hour)
+	if c.told[reading.Expired] > 0 {
 		t.Errorf("senders were told %v", c.told)
 	}
 }
@@ -71,7 +72,8 @@ func TestKeptReadingsDoNotWaitBehindThoseOfSecondsInDoubt(t *testing.T) {
 	sender.isolate()
 	sender.want(c.someReadings(len(doubtful)), unknown...)
 	sender.rejoin()
-	if c.Run(30 * sec); sender.router.Kept() != len(doubtful) {
+	c.Run(30 * sec)
+	if sender.router.Kept() != len(doubtful) {
 		t.Errorf("it keeps %d readings, and only %d are of a second in doubt", sender.router.Kept(), len(doubtful))
 	}
 }
@@ -107,7 +109,8 @@ func TestAReadingThatComesBeforeTheSweepIsSavedWhileLoansChange(t *testing.T) {
 	for second := range 40 {
 		c.runTo(300 * ms)
 		c.nodes[2].offer(c.reading(0, c.Millis()-400))
-		switch c.Run(400 * ms); second % 12 {
+		c.Run(400 * ms)
+		switch second % 12 {
 		case 0:
 			c.lend(0, view.Transfer{To: 3, Slots: reading.AllSlots})
 		case 4:

@@ -74,7 +74,8 @@ func (s *surge) mustHaveSealed(least int) {
 func (s *surge) mustSaveWithinASecond(at *testNode) {
 	s.Helper()
 	got := at.offer(s.newVehicle(1, s.Millis()))
-	if s.Run(sec); !slices.Equal(*got, []reading.Status{reading.Saved}) {
+	s.Run(sec)
+	if !slices.Equal(*got, []reading.Status{reading.Saved}) {
 		s.Errorf("a second later, a new reading is %v", *got)
 	}
 }

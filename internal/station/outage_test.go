@@ -120,7 +120,8 @@ func TestAStationWritesItsGroupAgainSoonAfterItsRestart(t *testing.T) {
 		c.Run(3 * sec)
 		c.nodes[0].start()
 		c.Run(6 * sec)
-		if c.finish(sec); !c.nodes[0].writes(0) {
+		c.finish(sec)
+		if !c.nodes[0].writes(0) {
 			t.Errorf("killed at %v, it does not", phase)
 		}
 	}

@@ -218,7 +218,8 @@ func TestAStationThatIsBehindShedsMostOfAHeapThatComesInOneBatch(t *testing.T) {
 		})
 		held, _ = s.router.Held()
 	})
-	if l.Run(sec); held == 0 || held > heap/5 || told[reading.Shed] < heap-held {
+	l.Run(sec)
+	if held == 0 || held > heap/5 || told[reading.Shed] < heap-held {
 		t.Errorf("it holds %d readings, and the sender is told %v", held, told)
 	}
 }
@@ -372,10 +373,12 @@ func TestOnFullCoresASilentWriterIsSparedAndReplacedLater(t *testing.T) {
 	c.Run(10 * sec)
 	writer.Pause()
 	writes := func() bool { return backup.findGroup(0).newestWriter() != nil }
-	if c.Run(sec); writes() {
+	c.Run(sec)
+	if writes() {
 		t.Error("it was replaced within a second")
 	}
-	if c.Run(sec); !writes() {
+	c.Run(sec)
+	if !writes() {
 		t.Fatal("it was not replaced")
 	}
 	backup.Pause()
@@ -424,7 +427,8 @@ func checkSheddingAfterACut(t *testing.T, stations int, length time.Duration) {
 		heal()
 	}
 	healed := c.Elapsed()
-	if c.Run(20 * sec); lastShed > healed+5*sec {
+	c.Run(20 * sec)
+	if lastShed > healed+5*sec {
 		t.Errorf("readings were shed %v after the cut had healed", lastShed-healed)
 	}
 }

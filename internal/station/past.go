@@ -107,7 +107,8 @@ func (p *past) addSealed(second *ledger.Second) {
 }
 
 func (p *past) noteArrived(at reading.Second, lent []frame.Transfer) {
-	if p.delayed.add(at); len(lent) == 0 {
+	p.delayed.add(at)
+	if len(lent) == 0 {
 		return
 	}
 	for _, neighbour := range [...]reading.Second{at - 1, at + 1} {

@@ -32,7 +32,8 @@ func TestAnAddedGraceIsStatedOnlyFromASecondThatEveryGroupHasIt(t *testing.T) {
 			}
 			c.Run(5 * sec)
 			c.ask(control.Request{RaiseLate: 120})
-			if c.Run(25 * sec); c.statedFrom() != 0 {
+			c.Run(25 * sec)
+			if c.statedFrom() != 0 {
 				t.Error("the grace is stated while a group lacks it")
 			}
 			for _, n := range members {
@@ -83,7 +84,8 @@ func TestAGroupThatHasYetToTakeALateSUpSettlesResendsAsBefore(t *testing.T) {
 	c.Run(12 * sec)
 	readings := c.someReadings(2)
 	sender.want(readings[:1], reading.Saved)
-	if c.Run(3 * sec); sender.view.City.Schedule.LateOf(readings[0].Second()) == 0 {
+	c.Run(3 * sec)
+	if sender.view.City.Schedule.LateOf(readings[0].Second()) == 0 {
 		t.Fatal("the sender's station does not take the readings for delayed ones")
 	}
 	sender.want(readings, reading.Saved, reading.Late)

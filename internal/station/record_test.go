@@ -139,7 +139,8 @@ func (c *cluster) drive(receivers ...*testNode) {
 		for cell := range grid.Cell(c.city.Grid.Cells()) {
 			readings = append(readings, c.reading(cell, c.Millis()-c.Random.Int64N(100)))
 		}
-		if send(readings); c.Chance(0.2) {
+		send(readings)
+		if c.Chance(0.2) {
 			c.After(c.Between(0, 2*sec), func() {
 				if slices.ContainsFunc(readings, func(r reading.Reading) bool { return c.isClosing(r.Second()) }) {
 					c.lateRepeats++

@@ -73,7 +73,8 @@ func (g *group) refill(now node.Now) {
 		}
 	}
 	for at := range p.delayed.has.Missing(max(p.wantedFrom, p.index.Oldest()), g.newestOver()) {
-		if look(&p.delayed, at); next != 0 {
+		look(&p.delayed, at)
+		if next != 0 {
 			break
 		}
 	}

@@ -114,7 +114,8 @@ func TestAFrameWhoseDigestIsLostIsNotCopiedIfTheMembersDiffer(t *testing.T) {
 	}
 	c.await(10*sec, "its start", func() bool { return members[2].view != nil })
 	members[2].Do(func(now node.Now) { members[2].frames.Add(now, forged.Encode()) })
-	if c.Run(time.Minute); members[0].frames.Has(wire.Series{}, forged.Second) {
+	c.Run(time.Minute)
+	if members[0].frames.Has(wire.Series{}, forged.Second) {
 		t.Error("it is copied")
 	}
 }

@@ -108,7 +108,8 @@ func TestAMemberStaysHealthyWhileItGivesUpItsSeat(t *testing.T) {
 	c.Run(5 * sec)
 	c.ask(control.Request{Drain: &c.nodes[2].Name})
 	for range 1000 {
-		if c.Run(10 * ms); c.nodes[2].health() != nil {
+		c.Run(10 * ms)
+		if c.nodes[2].health() != nil {
 			t.Fatal(c.nodes[2].health())
 		}
 	}

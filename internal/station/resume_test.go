@@ -73,7 +73,8 @@ func TestRoutersFindAWriterThatHasNoSeat(t *testing.T) {
 		t.Fatal("the guest does not write")
 	}
 	began := c.Elapsed()
-	if c.Run(10 * sec); *unsaved > began {
+	c.Run(10 * sec)
+	if *unsaved > began {
 		t.Errorf("a reading was not saved %v after the guest began to write", *unsaved-began)
 	}
 }
@@ -123,7 +124,8 @@ func TestAfterAPowerCutALongGraceDelaysNoHealthAndStillSavesTheOutage(t *testing
 	c.awaitHealth(15 * sec)
 	c.nodes[1].want(taken, reading.Saved)
 	c.await(25*sec, "the first second's frame", func() bool { return c.deliveredAt[groupSecond{0, c.first}] != 0 })
-	if c.fetch(); !c.frames[groupSecond{0, c.first}].Unobserved {
+	c.fetch()
+	if !c.frames[groupSecond{0, c.first}].Unobserved {
 		t.Error("a second whose grace was interrupted counts as observed")
 	}
 }
@@ -135,7 +137,8 @@ func TestAStationThatHasLostItsSeatsIsHealthyOnlyOnceItsLastEpochsAreClosed(t *t
 	c.ask(control.Request{Drain: &n.Name})
 	c.await(30*sec, "a substitute", func() bool { return !slices.Contains(c.row(0).Members, n.id) })
 	n.start()
-	if c.await(60*sec, "its health", func() bool { return n.health() == nil }); !c.row(0).Epochs[1].Closed {
+	c.await(60*sec, "its health", func() bool { return n.health() == nil })
+	if !c.row(0).Epochs[1].Closed {
 		t.Error("it is healthy while the loss of one more member would stop an epoch")
 	}
 }
@@ -146,7 +149,8 @@ func TestAFrameCanBeFetchedAsSoonAsItIsDelivered(t *testing.T) {
 	n, at := c.nodes[0], groupSecond{0, c.Second() - 1}
 	c.fetched[n.Name] = map[groupSecond]bool{}
 	n.Do(func(now node.Now) { n.Receive(now, mergerName, &wire.FetchRequest{From: at.second, To: at.second}) })
-	if c.Run(20 * ms); c.deliveredAt[at] == 0 || !c.fetched[n.Name][at] {
+	c.Run(20 * ms)
+	if c.deliveredAt[at] == 0 || !c.fetched[n.Name][at] {
 		t.Errorf("it was delivered at %v, and fetched: %v", c.deliveredAt[at], c.fetched[n.Name][at])
 	}
 }
@@ -176,7 +180,8 @@ func TestAStationIsNotHealthyWhileItsGroupHasNoSpareForWantOfIt(t *testing.T) {
 	c.await(30*sec, "an epoch of two", hasNoSpare)
 	members[2].Resume()
 	c.Run(sec)
-	if c.await(60*sec, "its health", func() bool { return members[2].health() == nil }); hasNoSpare() {
+	c.await(60*sec, "its health", func() bool { return members[2].health() == nil })
+	if hasNoSpare() {
 		t.Error("it is healthy while the loss of another member would stop the group")
 	}
 }
@@ -190,7 +195,8 @@ func TestTheFirstResendIsSettledThoughTheWritersLogLacksPartOfItsSecond(t *testi
 	home.Pause()
 	sender.want(readings, reading.Saved)
 	home.Resume()
-	if c.Run(20 * sec); home.findGroup(0).newestWriter() == nil {
+	c.Run(20 * sec)
+	if home.findGroup(0).newestWriter() == nil {
 		t.Fatal("the home does not write again")
 	}
 	sender.want(readings, reading.Saved)
@@ -202,7 +208,8 @@ func TestANewMemberHasTheFramesBeforeTheOldEpochIsClosed(t *testing.T) {
 	c.ask(control.Request{Drain: &before[2].Name})
 	c.await(5*sec, "a substitute", func() bool { return !slices.Contains(c.members(0), before[2]) })
 	joined := slices.DeleteFunc(c.members(0), func(n *testNode) bool { return slices.Contains(before, n) })[0]
-	if c.Run(4 * sec); joined.frames.GroupRestored(0) != nil {
+	c.Run(4 * sec)
+	if joined.frames.GroupRestored(0) != nil {
 		t.Error("it is still copying")
 	}
 }

@@ -135,7 +135,8 @@ func TestAWriterTakesNoMoreOfABurstThanItsUplinkSoonCarries(t *testing.T) {
 		}
 		router.offer(burst...)
 	}
-	if c.Run(500 * ms); home.Sent-before > 3*uplink/2 {
+	c.Run(500 * ms)
+	if home.Sent-before > 3*uplink/2 {
 		t.Errorf("it has queued %d bytes", home.Sent-before)
 	}
 }

@@ -148,7 +148,8 @@ func TestAReadingThatReachesAnyStation150msBeforeItsSealIsSavedOverSlowLinks(t *
 			}
 			c.Run(600 * ms)
 		}
-		if c.audit(c.stop()); c.told[reading.Saved] != len(c.statuses) {
+		c.audit(c.stop())
+		if c.told[reading.Saved] != len(c.statuses) {
 			t.Errorf("seed %d: the statuses were %v", seed, c.told)
 		}
 	}

@@ -150,7 +150,8 @@ func (w *writer) hasQueued(through reading.Second) bool {
 func (w *writer) holdup(now node.Now, second reading.Second) *trace.Holdup {
 	s := w.station
 	late := -s.schedule.UntilSeal(second, s.schedule.Clock(now))
-	if s.metrics.SealDelay.Observe(late.Seconds()); late <= onTime {
+	s.metrics.SealDelay.Observe(late.Seconds())
+	if late <= onTime {
 		return nil
 	}
 	h := &trace.Holdup{Stage: trace.Commit, Node: s.name, LateMS: late.Milliseconds()}

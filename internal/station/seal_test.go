@@ -51,7 +51,8 @@ func checkSilentMembers(t *testing.T, withoutTheBackup time.Duration) {
 		c.Run(2*sec + 440*ms)
 		last := c.Second() - 1
 		c.Impair(sim.Across("station-0", silent), sim.Conditions{Loses: 1})
-		if c.Run(within - 440*ms); c.deliveredAt[groupSecond{0, last}] == 0 {
+		c.Run(within - 440*ms)
+		if c.deliveredAt[groupSecond{0, last}] == 0 {
 			t.Errorf("with %s silent, the frame takes over %v", silent, within)
 		}
 	}
@@ -182,7 +183,8 @@ func (c *cluster) depose(phase time.Duration) (old *testNode) {
 	for _, n := range c.nodes[1:] {
 		n.Do(func(now node.Now) { n.Lost(now, old.Name) })
 	}
-	if c.Run(25 * ms); old.findGroup(0).newestWriter() == nil || c.nodes[1].findGroup(0).newestWriter() == nil {
+	c.Run(25 * ms)
+	if old.findGroup(0).newestWriter() == nil || c.nodes[1].findGroup(0).newestWriter() == nil {
 		c.Fatal("there are not two writers")
 	}
 	return old

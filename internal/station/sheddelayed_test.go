@@ -120,7 +120,8 @@ func TestWhatIsShedInALentCellCountsAtItsHome(t *testing.T) {
 		at, readings, sender := c.Second(), c.lot(200, c.Millis()), c.nodes[4]
 		c.Run(10 * sec)
 		sender.Do(func(now node.Now) { sender.Shed(now, readings) })
-		if c.Run(sec); resent {
+		c.Run(sec)
+		if resent {
 			sender.offer(readings...)
 		}
 		c.Run(100 * sec)

@@ -129,7 +129,8 @@ func TestEverySecondWhoseCountsDieWithAStationSaysSo(t *testing.T) {
 					for second := oldest; second <= newest; second++ {
 						victim.Do(func(now node.Now) { victim.Shed(now, c.lot(1, second.Millis())) })
 					}
-					if die(victim); role == "home" && name == "powered off" { // A second that has ended may be sealed before anyone can tell.
+					die(victim)
+					if role == "home" && name == "powered off" { // A second that has ended may be sealed before anyone can tell.
 						oldest = c.Second()
 					}
 					c.Run(10 * sec)
@@ -179,7 +180,8 @@ func TestAFallInTrafficBesideADeadStationLeavesAllObserved(t *testing.T) {
 	for _, dead := range [][]int{{0}, {1}, {4}, {4, 5}} { // the writer, the backup, and neither
 		c := newRing(t, 1)
 		c.Every(100*ms, func() {
-			if c.nodes[3].offer(c.lot(1, c.Millis())...); c.nodes[dead[0]].Running() {
+			c.nodes[3].offer(c.lot(1, c.Millis())...)
+			if c.nodes[dead[0]].Running() {
 				c.nodes[dead[0]].offer(c.lot(20, c.Millis())...)
 			}
 		})

@@ -350,7 +350,8 @@ func (s *Station) Advance(now node.Now) time.Duration {
 		g.lookups.Search(now, s.admission.Idle())
 		wake = min(wake, g.lookups.Wake(now))
 	}
-	if s.sendAcks(now); s.replies.Waiting() {
+	s.sendAcks(now)
+	if s.replies.Waiting() {
 		wake = min(wake, s.suppliers.acksAt)
 	}
 	if slices.ContainsFunc(s.groups, func(g *group) bool { return g.unprepared && g.past != nil }) && !s.awaitsSeal(now) {

@@ -175,7 +175,8 @@ func TestAResendIsLookedUpWhoeverHasItsSecondNow(t *testing.T) {
 			change(c)
 			c.Run(25 * sec)
 			got := sender.offer(readings...)
-			if c.Run(3 * sec); name == "a silent writer" && slices.Contains(*got, reading.Unknown) {
+			c.Run(3 * sec)
+			if name == "a silent writer" && slices.Contains(*got, reading.Unknown) {
 				t.Error("one silent station keeps a resend from its answer")
 			}
 			sender.want(readings, reading.Saved, reading.Late)
@@ -190,16 +191,19 @@ func TestTheLogIsCutAfterTheHorizonButNotBeforeTwoArchivesHaveItsFrames(t *testi
 	c.drive(c.nodes...)
 	members := c.members(0)
 	age := func() reading.Second { return c.Second() - members[0].findGroup(0).seats[0].Oldest() }
-	if c.Run(25 * sec); age() < 10 || age() > 16 {
+	c.Run(25 * sec)
+	if age() < 10 || age() > 16 {
 		t.Errorf("the log has %d seconds", age())
 	}
 	for _, n := range members[1:] {
 		n.Do(func(now node.Now) { n.syncAt = now.Mono + 25*sec })
 	}
-	if c.Run(24 * sec); age() < 20 {
+	c.Run(24 * sec)
+	if age() < 20 {
 		t.Errorf("the log has %d seconds, while only one archive is synced", age())
 	}
-	if c.Run(10 * sec); age() > 16 {
+	c.Run(10 * sec)
+	if age() > 16 {
 		t.Errorf("the log still has %d seconds", age())
 	}
 }
@@ -256,7 +260,8 @@ func TestADrainedStationIsNeededUntilOthersHaveItsFramesAndItsResendsHaveExpired
 	c.drive(c.others(leaving)...)
 	c.Run(8 * sec)
 	c.ask(control.Request{Drain: &leaving.Name})
-	if c.Run(55 * sec); c.state.View.Nodes[leaving.Name].Drained {
+	c.Run(55 * sec)
+	if c.state.View.Nodes[leaving.Name].Drained {
 		t.Error("it is called drained while its log can answer resends")
 	}
 	c.await(30*sec, "the drain", func() bool { return c.state.View.Nodes[leaving.Name].Drained })
@@ -291,7 +296,8 @@ func TestAStationThatStartsWithAWrongClockCallsNoFreshReadingExpiredOrEarly(t *t
 			n.start()
 			for range 200 {
 				n.offer(c.reading(0, c.Millis()), c.reading(9, c.Millis()))
-				if c.Run(50 * ms); n.health() == nil {
+				c.Run(50 * ms)
+				if n.health() == nil {
 					t.Fatal("it says that it is healthy")
 				}
 			}

@@ -50,7 +50,8 @@ func TestSecondsThatOnlyADeadPairHasStayInDoubtUntilOneOfItsDisksReturns(t *test
 	c.nodes[0].want(saved, reading.Saved)
 	c.nodes[0].powerOff()
 	c.nodes[1].powerOff()
-	if c.Run(5 * time.Minute); !c.row(0).AwaitsEpoch(saved[0].Second(), saved[0].Second()) {
+	c.Run(5 * time.Minute)
+	if !c.row(0).AwaitsEpoch(saved[0].Second(), saved[0].Second()) {
 		t.Error("the reading's second is settled")
 	}
 	c.nodes[0].disk.Wipe()
@@ -137,7 +138,8 @@ func TestAKeptReadingIsDroppedOnceItsSenderHasSavedIt(t *testing.T) {
 	sender.want(readings, reading.Unknown, reading.Unknown)
 	sender.rejoin()
 	c.Run(5 * sec)
-	if sender.want(readings[:1], savedDelayed); sender.router.Kept() != 1 {
+	sender.want(readings[:1], savedDelayed)
+	if sender.router.Kept() != 1 {
 		t.Errorf("it keeps %d readings", sender.router.Kept())
 	}
 }
@@ -152,7 +154,8 @@ func TestWhatACutOffStationHasKeptOutlivesItsRestart(t *testing.T) {
 	heal()
 	home.start()
 	c.Run(50 * sec)
-	if c.wantDelayed(at, 0); len(home.delayedOf(at)) == 1 && home.delayedOf(at)[0].Vehicle > 3 {
+	c.wantDelayed(at, 0)
+	if len(home.delayedOf(at)) == 1 && home.delayedOf(at)[0].Vehicle > 3 {
 		t.Errorf("it was handed on only after %d s", home.delayedOf(at)[0].Vehicle)
 	}
 }

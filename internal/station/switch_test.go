@@ -35,7 +35,8 @@ func checkSwitch(t *testing.T, lose func(*testNode), within time.Duration) {
 	c.drive(c.nodes[3])
 	c.Run(sec)
 	lose(c.nodes[0])
-	if c.Run(within); !c.nodes[1].writes(0) {
+	c.Run(within)
+	if !c.nodes[1].writes(0) {
 		t.Fatalf("it does not write after %v", within)
 	}
 	c.Run(5 * sec)

@@ -70,7 +70,8 @@ func TestStrandedBusesBesideOtherTrafficAreNoEmptyRoad(t *testing.T) {
 	c := newRing(t, 1)
 	far := c.nodes[4]
 	c.Every(100*ms, func() {
-		if c.nodes[0].offer(c.lot(1, c.Millis())...); far.Running() {
+		c.nodes[0].offer(c.lot(1, c.Millis())...)
+		if far.Running() {
 			bus := c.lot(1, c.Millis())[0]
 			bus.Attributes = reading.AttributesOf(reading.NoHeading, reading.Bus)
 			far.offer(bus)

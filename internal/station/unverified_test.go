@@ -118,7 +118,8 @@ func TestWhatAStolenSpareHasClaimedOfRecordedSecondsDoesNotLast(t *testing.T) {
 				}
 				n.kill()
 				n.start()
-				if c.await(10*sec, "its start", func() bool { return n.view != nil }); n.holds(forged) {
+				c.await(10*sec, "its start", func() bool { return n.view != nil })
+				if n.holds(forged) {
 					t.Errorf("%s has it again after a restart", n.Name)
 				}
 				c.Run(20 * sec)
@@ -142,7 +143,8 @@ func TestABanDropsNoFrameThatAWitnessHadFromItsWriter(t *testing.T) {
 		n.kill()
 	}
 	c.ask(control.Request{Ban: &control.Ban{Node: c.nodes[0].Name}})
-	if c.Run(5 * sec); !spare.frames.Has(wire.Series{}, second) {
+	c.Run(5 * sec)
+	if !spare.frames.Has(wire.Series{}, second) {
 		t.Error("the frame is gone")
 	}
 }

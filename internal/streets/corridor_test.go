@@ -80,7 +80,8 @@ func TestACorridorKeepsOtherRoadsOut(t *testing.T) {
 	} {
 		all := roads(c.roads...)
 		first := Stretches(all)[:1]
-		if NewNetwork(all).Fit(first, !c.undirected); first[0].Corridor.String() != c.want {
+		NewNetwork(all).Fit(first, !c.undirected)
+		if first[0].Corridor.String() != c.want {
 			t.Errorf("%s: got %v, want %s", name, first[0].Corridor, c.want)
 		}
 	}
@@ -134,7 +135,8 @@ func TestTheErrorsOnAFasterRoadOfTheSameKindReachASlowerOne(t *testing.T) {
 		all := roads("Ramp motorway one-way: 0/-22 500/-22", motorway)
 		all[0].Properties.LimitMPS, all[1].Properties.LimitMPS = limit, 27.78
 		stretches := Stretches(all)
-		if NewNetwork(all).Fit(stretches, true); stretches[0].Mixed != mixed || stretches[1].Mixed {
+		NewNetwork(all).Fit(stretches, true)
+		if stretches[0].Mixed != mixed || stretches[1].Mixed {
 			t.Errorf("with a limit of %v m/s, the ramp is %v, and the motorway %v", limit, stretches[0].Corridor, stretches[1].Corridor)
 		}
 	}

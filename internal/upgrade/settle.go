@@ -36,7 +36,8 @@ func NewSettler(v *view.View) *Settler {
 
 // Record takes the evidence in a station's heartbeat, which may be nil.
 func (s *Settler) Record(id city.StationID, report *wire.OldLogs) {
-	if delete(s.reports, id); report != nil {
+	delete(s.reports, id)
+	if report != nil {
 		s.reports[id] = report.Copies
 	}
 }

@@ -35,7 +35,8 @@ func (s *Settler) stoppedFrom(id city.StationID, past *view.Inherited) (from rea
 	for _, log := range slices.Backward(past.Logs) {
 		e := s.evidenceOn(id, past, log)
 		borrowers = union(borrowers, e.borrowers)
-		if hear(e); e.whole() && e.best.Begun != 0 { // The loans of earlier logs ended then.
+		hear(e)
+		if e.whole() && e.best.Begun != 0 { // The loans of earlier logs ended then.
 			break
 		}
 	}
@@ -66,7 +67,8 @@ func (s *Settler) awaited(id city.StationID, past *view.Inherited, e evidence) [
 func (s *Settler) settleNewest(id city.StationID, past *view.Inherited, row *view.Group) {
 	newest := &past.Logs[len(past.Logs)-1]
 	log, e := *newest, s.evidenceOn(id, past, *newest)
-	if settle(&log, e); log.Settled {
+	settle(&log, e)
+	if log.Settled {
 		if len(s.awaited(id, past, e)) > 0 {
 			return
 		}

@@ -87,7 +87,8 @@ func run(o *Options) error {
 	if err != nil {
 		return err
 	}
-	if report.judge(ctx, heard); ctx.Err() != nil {
+	report.judge(ctx, heard)
+	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	return json.NewEncoder(os.Stdout).Encode(report)

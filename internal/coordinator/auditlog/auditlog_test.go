@@ -78,7 +78,8 @@ func TestATokenHasNoRoomUnderAnyLeaderUntilItsEntriesAreStored(t *testing.T) {
 		t.Errorf("before, %v are charged and %d segments dropped", next.byAuthor, dropped)
 	}
 	next.MarkStored(math.MaxInt64)
-	if next.Flush(); !next.HasRoomFor("intern") || next.bytes < KeptBytes || next.bytes > KeptBytes+1<<20 {
+	next.Flush()
+	if !next.HasRoomFor("intern") || next.bytes < KeptBytes || next.bytes > KeptBytes+1<<20 {
 		t.Errorf("afterwards, %v are charged and %d bytes kept", next.byAuthor, next.bytes)
 	}
 }
@@ -98,10 +99,12 @@ func flood(t *testing.T, log *Log, author string, afterEach func()) {
 func TestATokenCannotFillTheStore(t *testing.T) {
 	var log Log
 	flood(t, &log, "intern", func() { log.MarkStored(math.MaxInt64) })
-	if log.ExpireCharges(ChargedFor.Milliseconds() - 1); log.HasRoomFor("intern") || log.InReserve("intern", 1) || !log.HasRoomFor("roads") {
+	log.ExpireCharges(ChargedFor.Milliseconds() - 1)
+	if log.HasRoomFor("intern") || log.InReserve("intern", 1) || !log.HasRoomFor("roads") {
 		t.Error("the allowance is not the token's own, or has come back early")
 	}
-	if log.ExpireCharges(ChargedFor.Milliseconds()); !log.HasRoomFor("intern") {
+	log.ExpireCharges(ChargedFor.Milliseconds())
+	if !log.HasRoomFor("intern") {
 		t.Error("the allowance has not come back")
 	}
 }

@@ -42,7 +42,8 @@ func (l *endedLog) note(b *state.Batch, q, next *view.Query, millis int64) {
 	}
 	e := ended.Of(q, next, reading.SecondOf(millis), area.Digest(q.Area), area.Bounds(q.Area))
 	key := fmt.Sprintf("%s%016x-%04x", ended.RecordPrefix, b.Revision, l.written)
-	if state.Put(&b.Records, key, e.Append(b.Records.Put[key])); len(b.Records.Put[key]) >= endedRecordBytes {
+	state.Put(&b.Records, key, e.Append(b.Records.Put[key]))
+	if len(b.Records.Put[key]) >= endedRecordBytes {
 		l.written++
 	}
 }

@@ -26,7 +26,8 @@ func TestTheNewestEndedQueriesAreKeptThroughChangesOfLeader(t *testing.T) {
 		if err := stored.Apply(b); err != nil {
 			t.Fatal(err)
 		}
-		if l.applyView(&b.Update); len(l.records) != len(stored.View.Records) {
+		l.applyView(&b.Update)
+		if len(l.records) != len(stored.View.Records) {
 			t.Fatalf("the leader counts %d of %d records", len(l.records), len(stored.View.Records))
 		}
 	}

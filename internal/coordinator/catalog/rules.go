@@ -46,7 +46,8 @@ func (x ruleIndex) applyView(u *view.Update) {
 func (x ruleIndex) forget(key string) {
 	query := x.queryOf[key]
 	delete(x.queryOf, key)
-	if delete(x.byQuery[query], key); len(x.byQuery[query]) == 0 {
+	delete(x.byQuery[query], key)
+	if len(x.byQuery[query]) == 0 {
 		delete(x.byQuery, query)
 	}
 }

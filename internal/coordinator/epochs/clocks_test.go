@@ -20,7 +20,8 @@ func (c *cluster) mustSaveOnTime() {
 	c.Helper()
 	c.elect()
 	start(c.stations[:2]...)
-	if c.Run(30 * s); !c.allSave() || c.newest[0] > c.Second() {
+	c.Run(30 * s)
+	if !c.allSave() || c.newest[0] > c.Second() {
 		c.Errorf("with a clock that is %v off, the newest seal is %d s from now", c.stations[1].Skew, c.newest[0]-c.Second())
 	}
 }
@@ -42,7 +43,8 @@ func TestAFastClockThatTheCentreSharesIsNotFollowedAfterAPowerCut(t *testing.T) 
 	}
 	c.elect()
 	start(c.stations[:2]...)
-	if c.Run(time.Minute); c.state.Progress.Ceilings.Short > c.Second()+15 {
+	c.Run(time.Minute)
+	if c.state.Progress.Ceilings.Short > c.Second()+15 {
 		t.Error("the ceilings follow the fast clock")
 	}
 }
@@ -76,7 +78,8 @@ func (c *cluster) mustSaveAfterALeap(setClocks func(time.Duration)) {
 	setClocks(time.Hour)
 	c.Run(20 * s)
 	setClocks(0)
-	if c.Run(90 * s); c.sealedBy[groupSecond{0, c.Second() - 3}] == 0 || c.newest[0] > c.Second() {
+	c.Run(90 * s)
+	if c.sealedBy[groupSecond{0, c.Second() - 3}] == 0 || c.newest[0] > c.Second() {
 		c.Errorf("the group has sealed up to %d s ahead, and saves nothing until then", c.newest[0]-c.Second())
 	}
 }
@@ -102,7 +105,8 @@ func TestSavingGoesOnAfterAllStationsHaveRestartedWithClocksThatWereAhead(t *tes
 func TestALeapThatMostOfTheCentreDoesNotMakeSkipsNoSecondAndForgetsNoRow(t *testing.T) {
 	c := newCluster(t, 3)
 	c.setClocks(24 * time.Hour)
-	if c.Run(25 * s); c.sealedBy[groupSecond{0, c.Second() - 3}] == 0 || c.newest[0] > c.Second() || c.row(0).Epochs[0].Number != 0 {
+	c.Run(25 * s)
+	if c.sealedBy[groupSecond{0, c.Second() - 3}] == 0 || c.newest[0] > c.Second() || c.row(0).Epochs[0].Number != 0 {
 		t.Errorf("the newest seal is %d s from now, and the row is %+v", c.newest[0]-c.Second(), c.row(0))
 	}
 }

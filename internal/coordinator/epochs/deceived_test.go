@@ -47,12 +47,14 @@ func TestADeposedLeaderThatWakesGrantsNothingNew(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 6)
 			leader, st := c.Host(leaderName), c.stations[0]
-			if leader.Suspend(); asleep.station {
+			leader.Suspend()
+			if asleep.station {
 				st.Suspend()
 			}
 			_, rows := c.store.Elect()
 			stored, _ := state.Load(rows)
-			if c.Run(time.Minute); asleep.restarts {
+			c.Run(time.Minute)
+			if asleep.restarts {
 				st.start()
 			}
 			if asleep.leadersClockStands {
@@ -170,7 +172,8 @@ func TestAStolenMemberCannotEndAnEpochLongAgoOrFarAhead(t *testing.T) {
 				}
 				end(c)
 				c.Run(15 * s)
-				if c.wantNearEpochs(from); !c.allSave() {
+				c.wantNearEpochs(from)
+				if !c.allSave() {
 					t.Error("a group saves nothing")
 				}
 			})
@@ -212,7 +215,8 @@ func TestAStationThatCanOnlySendGetsItsSeatsBackOnceItHearsAgain(t *testing.T) {
 	c.Run(replaceAfter + 10*s)
 	st.Resume()
 	for range 30 {
-		if c.Run(s); slices.Contains(c.row(0).Members, st.id) {
+		c.Run(s)
+		if slices.Contains(c.row(0).Members, st.id) {
 			t.Fatal("it has its seat, and has not even heard that it had lost it")
 		}
 	}
@@ -246,7 +250,8 @@ func failOverBesideAWrongClock(t *testing.T, skew, outage time.Duration) {
 	c.Host(leaderName).Kill()
 	c.Run(outage)
 	c.elect()
-	if c.Run(time.Minute); !c.allSave() {
+	c.Run(time.Minute)
+	if !c.allSave() {
 		t.Errorf("with a clock that is %v off, a group saves nothing", skew)
 	}
 	if c.newest[0] > c.Second() {
@@ -276,7 +281,8 @@ func TestANewLeaderDoesNotGoByAFastClockThatItSharesWithOneOfTwoStations(t *test
 		c.Host(name).Skew = 30 * s
 	}
 	c.elect()
-	if c.Run(time.Minute); c.state.Progress.Ceilings.Short > c.Second()+15 {
+	c.Run(time.Minute)
+	if c.state.Progress.Ceilings.Short > c.Second()+15 {
 		t.Error("the ceilings follow the fast clock")
 	}
 }
@@ -288,7 +294,8 @@ func TestAGroupSoonSavesElsewhereOnceOneStationHasAnOldMachinesID(t *testing.T) 
 		elsewhere := &station{Host: st.Host, cluster: c, id: st.id, disk: memdisk.New(9), hardware: st.hardware + 100}
 		elsewhere.start()
 	}
-	if c.Run(time.Minute); c.saves(0) {
+	c.Run(time.Minute)
+	if c.saves(0) {
 		t.Fatal("it saves, though the old members may too")
 	}
 	old := c.stations[0]
@@ -301,7 +308,8 @@ func TestSavingGoesOnOnceTheTimeHasCaughtUpWithALeapOfAllClocks(t *testing.T) {
 	c.setAllClocks(time.Hour)
 	c.Run(20 * s)
 	c.setAllClocks(0)
-	if c.Run(time.Hour + 90*s); c.sealedBy[groupSecond{0, c.Second() - 3}] == 0 || c.newest[0] > c.Second() {
+	c.Run(time.Hour + 90*s)
+	if c.sealedBy[groupSecond{0, c.Second() - 3}] == 0 || c.newest[0] > c.Second() {
 		t.Errorf("the group has sealed up to %d s ahead, and saves nothing until then", c.newest[0]-c.Second())
 	}
 }
@@ -313,7 +321,8 @@ func TestAGroupSavesOnWhileItsOwnClocksLeapAndComeBack(t *testing.T) {
 			for _, st := range c.membersOf(0) {
 				st.Skew = skew
 			}
-			if c.Run(20 * s); !c.allSave() || c.newest[0] > c.Second() {
+			c.Run(20 * s)
+			if !c.allSave() || c.newest[0] > c.Second() {
 				t.Fatalf("with a leap of %v and clocks %v ahead, the newest seal is %d s from now", leap, skew, c.newest[0]-c.Second())
 			}
 		}

@@ -81,7 +81,8 @@ func (g *group) describeFormers() string {
 			awaited = append(awaited, r.Awaits...)
 		}
 	}
-	if slices.Sort(awaited); len(awaited) == 0 {
+	slices.Sort(awaited)
+	if len(awaited) == 0 {
 		return ""
 	}
 	return fmt.Sprintf("Its members lack readings that only %s may have. Start those stations, or forget any whose disk is lost for good.", names(slices.Compact(awaited)))

@@ -234,7 +234,8 @@ func TestAfterALeapOfAllClocksTheSkippedSecondsAreEmptyAndNoRowIsForgotten(t *te
 	from := c.Second()
 	c.setAllClocks(24 * time.Hour)
 	c.await(15*s, "saving", func() bool { return c.newest[0] >= c.Second()+24*3600-2 })
-	if c.Run(10 * s); !c.row(0).IsEmpty(from+3600) || c.row(0).Epochs[0].Number != 0 {
+	c.Run(10 * s)
+	if !c.row(0).IsEmpty(from+3600) || c.row(0).Epochs[0].Number != 0 {
 		t.Errorf("the row is %+v", c.row(0))
 	}
 }
@@ -263,7 +264,8 @@ func TestMembersThatBootWithSlowClocksAreNotLeftToOutvoteTheRest(t *testing.T) {
 	start(members...)
 	c.await(6*s, "saving", c.allSave)
 	for range 40 {
-		if c.Run(s); !c.allSave() {
+		c.Run(s)
+		if !c.allSave() {
 			t.Fatalf("at %v, a group saves nothing", c.Elapsed())
 		}
 	}
@@ -452,7 +454,8 @@ func TestAStolenStationsReportsChangeNoOtherGroupAndABanEndsTheirHarm(t *testing
 			}
 		}
 	}
-	if c.Run(time.Minute); len(c.row(3).Epochs) > 20 || !c.allSave() {
+	c.Run(time.Minute)
+	if len(c.row(3).Epochs) > 20 || !c.allSave() {
 		t.Errorf("one of its groups has had %d epochs, and all groups save: %v", len(c.row(3).Epochs), c.allSave())
 	}
 	// Its evidence can put off the next epoch of its own groups.
@@ -481,7 +484,8 @@ func TestABannedStationIsRefusedAndItsGroupsAreClosedWithoutIt(t *testing.T) {
 		}
 		return c.allSave()
 	})
-	if c.Run(5 * s); c.ask(control.Request{Forget: &thief.Name}).Failure == nil {
+	c.Run(5 * s)
+	if c.ask(control.Request{Forget: &thief.Name}).Failure == nil {
 		t.Error("the ban can be forgotten")
 	}
 }
@@ -492,7 +496,8 @@ func TestAStationCanStartAgainOnceItsBanIsLifted(t *testing.T) {
 	c.do(control.Request{Ban: &control.Ban{Node: st.Name}})
 	c.Run(3 * s)
 	st.start()
-	if c.Run(3 * s); st.Running() {
+	c.Run(3 * s)
+	if st.Running() {
 		t.Fatal("it is not refused")
 	}
 	c.do(control.Request{Ban: &control.Ban{Node: st.Name, Undo: true}})
@@ -542,7 +547,8 @@ func BenchmarkTheLeadersSecond(b *testing.B) {
 			for b.Loop() {
 				measure("calm", 10)
 				powerOff(c.stations[:stations/2]...)
-				if measure("dark", 30); !c.allSave() {
+				measure("dark", 30)
+				if !c.allSave() {
 					b.Error("some groups save nothing")
 				}
 			}
@@ -561,7 +567,8 @@ func TestAStationCanBeBannedBeforeItHasJoined(t *testing.T) {
 	c.do(control.Request{Ban: &control.Ban{Node: thief.Name}})
 	thief.start()
 	c.elect()
-	if c.Run(time.Minute); !c.allSave() || c.state.View.Nodes[thief.Name].Run != 0 {
+	c.Run(time.Minute)
+	if !c.allSave() || c.state.View.Nodes[thief.Name].Run != 0 {
 		t.Fatalf("all save: %v; its row is %+v", c.allSave(), c.state.View.Nodes[thief.Name])
 	}
 	c.do(control.Request{Ban: &control.Ban{Node: thief.Name, Undo: true}})

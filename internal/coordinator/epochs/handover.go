@@ -39,7 +39,8 @@ func (g *group) handOver() {
 		return
 	}
 	reason := g.reasonToHandOver(e, members)
-	if g.take(seats); reason != "" {
+	g.take(seats)
+	if reason != "" {
 		g.countGuests(members)
 		g.Log.Info("handing over an epoch", "group", g.id, "epoch", e.Number, "members", stationsOf(members), "reason", reason)
 		e.Ending = true

@@ -75,7 +75,8 @@ func newCluster(t testing.TB, stations int, change ...func(*city.File)) *cluster
 	}
 	c := &cluster{TB: t, World: sim.New(1), city: place, sealedBy: map[groupSecond]uint32{}, newest: map[city.StationID]reading.Second{}}
 	t.Cleanup(func() {
-		if c.checkRows(); t.Failed() {
+		c.checkRows()
+		if t.Failed() {
 			t.Log(c.log.String())
 		}
 	})

@@ -17,7 +17,8 @@ func TestAnEpochIsLostOnlyOnceAllTheEvidenceIsIn(t *testing.T) {
 		st.disk.Wipe()
 	}
 	start(c.stations[:2]...)
-	if c.Run(120 * s); stopped().End == 0 || stopped().Closed || stopped().Lost {
+	c.Run(120 * s)
+	if stopped().End == 0 || stopped().Closed || stopped().Lost {
 		t.Fatalf("while a member is away, it is %+v", stopped())
 	}
 	start(c.stations[2])

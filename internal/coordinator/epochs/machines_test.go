@@ -140,7 +140,8 @@ func TestOnTwoMachinesGroupsComeToRestAfterStationsHaveComeAndGone(t *testing.T)
 func (c *cluster) wantRest(length time.Duration) {
 	c.Helper()
 	handOvers := strings.Count(c.log.String(), "handing over")
-	if c.keepApart(length); strings.Count(c.log.String(), "handing over") > handOvers {
+	c.keepApart(length)
+	if strings.Count(c.log.String(), "handing over") > handOvers {
 		c.Error("the groups do not come to rest")
 	}
 }
@@ -175,7 +176,8 @@ func TestTheSpareOfAGroupOnTwoMachinesReplacesTheMemberBesideIt(t *testing.T) {
 	e := c.row(0).Epochs[len(c.row(0).Epochs)-1]
 	powerOff(c.stations[e.Members[e.Together[0]].Station])
 	for range 30 {
-		if c.keepApart(s); !c.saves(0) {
+		c.keepApart(s)
+		if !c.saves(0) {
 			t.Fatal("the group has stopped")
 		}
 	}
@@ -293,7 +295,8 @@ func (c *cluster) wantNoStopFromRestart(st *station) {
 	c.Run(s)
 	start(st)
 	for at := range 30 {
-		if c.Run(s); !c.allSave() {
+		c.Run(s)
+		if !c.allSave() {
 			c.Errorf("a group has stopped, %d s after the restart of %s", 1+at, st.Name)
 		}
 	}

@@ -30,7 +30,8 @@ func TestAGroupSavesSoonAfterTwoMembersReturnWheneverTheyDo(t *testing.T) {
 		c.Run(away)
 		start(gone...)
 		returned := c.Second()
-		if c.Run(6 * s); c.sealedBy[groupSecond{0, returned + 2}] == 0 {
+		c.Run(6 * s)
+		if c.sealedBy[groupSecond{0, returned + 2}] == 0 {
 			t.Errorf("after %v away, the second that starts 2 s after their return is not sealed", away)
 		}
 	}
@@ -45,7 +46,8 @@ func TestAWriterThatHasJustDiedIsNotHandedTheLeadBack(t *testing.T) {
 		c.Run(15*s + death)
 		epochs := len(c.row(0).Epochs)
 		c.stations[0].Kill()
-		if c.Run(2 * s); len(c.row(0).Epochs) != epochs {
+		c.Run(2 * s)
+		if len(c.row(0).Epochs) != epochs {
 			t.Errorf("with heartbeats %v late and its death at %v, its group has become %+v", delay, death, c.row(0))
 		}
 	}

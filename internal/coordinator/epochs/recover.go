@@ -229,7 +229,8 @@ func (g *group) closeFenced() {
 			continue
 		}
 		g.excuse(e, wait, awaited)
-		if g.noteRecord(e); e.Closed {
+		g.noteRecord(e)
+		if e.Closed {
 			g.Log.Info("closed an epoch", "group", g.id, "epoch", e.Number, "last", e.Record.Second)
 		}
 		g.noteLost(e, wait)

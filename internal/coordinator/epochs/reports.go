@@ -198,7 +198,8 @@ func (m *Manager) notedMillis() int64 {
 			notes = append(notes, min(s.newestNote, m.committed.Ceilings.Long))
 		}
 	}
-	if slices.Sort(notes); len(notes) == 0 {
+	slices.Sort(notes)
+	if len(notes) == 0 {
 		return 0
 	}
 	return max(0, notes[len(notes)/2]).Millis() - epoch.MarkLeadMS

@@ -58,7 +58,8 @@ func checkMembersAreMovedApart(t *testing.T, place func(*station) *string) {
 	start(away)
 	c.Run(60 * s)
 	moves := strings.Count(c.log.String(), "changing a group")
-	if c.Run(60 * s); !apart() || strings.Count(c.log.String(), "changing a group") > moves {
+	c.Run(60 * s)
+	if !apart() || strings.Count(c.log.String(), "changing a group") > moves {
 		t.Errorf("after a station's return the seats are not apart and at rest: %v", c.state.View.Groups)
 	}
 }
@@ -90,7 +91,8 @@ func TestANewMachineIsAwaitedFromItsFirstGrant(t *testing.T) {
 			grants = append(grants, grant)
 		}
 	}
-	if c.await(10*s, "a grant", func() bool { return grants != nil }); grants[0].SeatsDue == 0 {
+	c.await(10*s, "a grant", func() bool { return grants != nil })
+	if grants[0].SeatsDue == 0 {
 		t.Error("it is not awaited, though every group is on two machines")
 	}
 }
@@ -236,7 +238,8 @@ func TestOnTwoMachinesEachPairHasBothAlsoAfterOneHasFrozen(t *testing.T) {
 	c.Run(60 * s)
 	c.flap(1, s, 30*s, c.on("machine-1")...)
 	handOvers := strings.Count(c.log.String(), "handing over")
-	if c.Run(60 * s); strings.Count(c.log.String(), "handing over") > handOvers {
+	c.Run(60 * s)
+	if strings.Count(c.log.String(), "handing over") > handOvers {
 		t.Error("the groups do not come to rest")
 	}
 	for id, g := range c.state.View.Groups {

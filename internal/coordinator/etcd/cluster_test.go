@@ -73,7 +73,8 @@ func TestRealFoldersThatArePutBackOneByOneOutlastAStartOnEmptyOnes(t *testing.T)
 	for i, restore := range restores {
 		c.stop(i)
 		restore()
-		if c.start(i); i == 0 {
+		c.start(i)
+		if i == 0 {
 			c.awaitRefusal(0, "real")
 		}
 	}

@@ -405,7 +405,8 @@ func (e *Embedded) HandOver(ctx context.Context) bool {
 		}
 		try, cancel := context.WithTimeout(ctx, e.config.Election)
 		err := member.Server.MoveLeader(try, uint64(member.Server.MemberID()), uint64(peer.ID))
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return true
 		}
 	}

@@ -224,7 +224,8 @@ func (c *testCluster) awaitRunning(members ...int) {
 	deadline := time.Now().Add(waitLimit)
 	for _, i := range members {
 		for r := c.members[i].running.Load(); r == nil || r.Server.Leader() == 0; r = c.members[i].running.Load() {
-			if time.Sleep(10 * time.Millisecond); time.Now().After(deadline) {
+			time.Sleep(10 * time.Millisecond)
+			if time.Now().After(deadline) {
 				c.Fatalf("member %d does not run", i)
 			}
 		}

@@ -59,7 +59,8 @@ func TestAMemberStartsWithoutReadingAllOfAVeryLargeLog(t *testing.T) {
 	}
 	e.Close()
 	log, err := memberFolder(config.Dir).readLog(false)
-	if must(t, err); len(log.entries) > 5 {
+	must(t, err)
+	if len(log.entries) > 5 {
 		t.Errorf("it reads %d entries", len(log.entries))
 	}
 	for range 2 {

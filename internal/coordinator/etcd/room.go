@@ -54,7 +54,8 @@ func (o *External) makeRoom(ctx context.Context) error {
 		for _, endpoint := range o.urls {
 			try, cancel := context.WithTimeout(ctx, requestTimeout)
 			_, failure := o.client.Status(try, endpoint) // a call to one that is down would wait for it
-			if cancel(); failure == nil {
+			cancel()
+			if failure == nil {
 				_, failure = o.client.Defragment(ctx, endpoint)
 			}
 			err = errors.Join(err, failure)

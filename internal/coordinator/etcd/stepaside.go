@@ -47,7 +47,8 @@ func (e *Embedded) watchPaths(term *Term) {
 			failed = 0
 		}
 		<-try.Done()
-		if cancel(); term.ctx.Err() != nil {
+		cancel()
+		if term.ctx.Err() != nil {
 			return
 		}
 	}

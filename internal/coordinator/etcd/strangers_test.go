@@ -23,7 +23,8 @@ func TestAWebPageCannotTakeAMembersName(t *testing.T) {
 		request.Header = header
 		response, err := http.DefaultClient.Do(request)
 		must(t, err)
-		if response.Body.Close(); response.StatusCode != http.StatusForbidden || e.status().Holders["b"].Run != 0 {
+		response.Body.Close()
+		if response.StatusCode != http.StatusForbidden || e.status().Holders["b"].Run != 0 {
 			t.Errorf("with %v: status %d, and the holders are %v", header, response.StatusCode, e.status().Holders)
 		}
 	}
@@ -34,7 +35,8 @@ func TestTheOldestOfTooManySilentConnectionsIsClosed(t *testing.T) {
 	var oldest net.Conn
 	for i := range 2049 {
 		near, far := net.Pipe()
-		if e.server.ConnState(near, http.StateNew); i == 0 {
+		e.server.ConnState(near, http.StateNew)
+		if i == 0 {
 			oldest = far
 		}
 	}

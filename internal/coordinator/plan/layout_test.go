@@ -30,7 +30,8 @@ func TestALayoutNamesEveryStationOnceAndSplitsEachPair(t *testing.T) {
 				t.Errorf("%d mergers: %v", n, territory)
 			}
 		}
-		if slices.Sort(homes); !slices.Equal(homes, ids) {
+		slices.Sort(homes)
+		if !slices.Equal(homes, ids) {
 			t.Errorf("%d mergers: the homes are %v", n, homes)
 		}
 	}

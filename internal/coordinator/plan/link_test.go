@@ -46,14 +46,17 @@ func TestAFormShrinksAtOnceAndReturnsOnlyWhenThereHasLongBeenRoom(t *testing.T) 
 	f := newLinkCluster(t, Fractions, 25)
 	f.run(5 * time.Second)
 	f.heat(0, 2, 100_000)
-	if f.run(4 * time.Second); f.view.DeliveryOf(7).Form != view.Compact {
+	f.run(4 * time.Second)
+	if f.view.DeliveryOf(7).Form != view.Compact {
 		t.Fatalf("%+v", f.Link(f.now))
 	}
 	f.heat(0, 2, 0)
-	if f.run(formHold / 2); f.view.DeliveryOf(7).Form != view.Compact {
+	f.run(formHold / 2)
+	if f.view.DeliveryOf(7).Form != view.Compact {
 		t.Error("it returned early")
 	}
-	if f.run(formHold); f.view.DeliveryOf(7).Form != view.Plain {
+	f.run(formHold)
+	if f.view.DeliveryOf(7).Form != view.Plain {
 		t.Error("it did not return")
 	}
 }

@@ -149,7 +149,8 @@ func (p *Planner) group(id city.StationID) *group {
 // RecordLoad takes a station's load, and keeps it.
 func (p *Planner) RecordLoad(now time.Duration, id city.StationID, load *wire.StationLoad) {
 	s := p.station(id)
-	if s.noteLimits(load, p.hasHubs); load.Starting {
+	s.noteLimits(load, p.hasHubs)
+	if load.Starting {
 		return
 	}
 	p.started = min(p.started, now)

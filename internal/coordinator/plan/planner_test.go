@@ -24,7 +24,8 @@ func TestASurgeThatTheStationsCanTakeMovesNothing(t *testing.T) {
 	f := newSimCluster(t, 30, Full, 1, 0)
 	f.run(3 * time.Second)
 	f.surge(0, 1, 2)
-	if f.run(20 * time.Second); f.edits != 0 {
+	f.run(20 * time.Second)
+	if f.edits != 0 {
 		t.Fatal(f.view.Plan)
 	}
 }
@@ -43,7 +44,8 @@ func TestAHubLendsASurgeThatItCouldTakeButWhichWouldMakeItsDeathSlow(t *testing.
 		}
 	}
 	clear(f.hot)
-	if f.run(time.Minute); len(f.view.Plan) > 0 {
+	f.run(time.Minute)
+	if len(f.view.Plan) > 0 {
 		t.Errorf("%d cells are still lent", len(f.view.Plan))
 	}
 }
@@ -67,7 +69,8 @@ func TestASurgeIsSpreadKeptStableAndTakenBack(t *testing.T) {
 				}
 			}
 			clear(f.hot)
-			if f.run(30 * time.Second); len(f.view.Plan) != 0 {
+			f.run(30 * time.Second)
+			if len(f.view.Plan) != 0 {
 				t.Errorf("%d cells are still transferred", len(f.view.Plan))
 			}
 		})
@@ -78,7 +81,8 @@ func TestASuddenOverloadIsAnsweredWithinTwoHeartbeats(t *testing.T) {
 	f := newSimCluster(t, 30, Fractions, 1, roadsideUplink)
 	f.run(3 * time.Second)
 	f.heat(0, 20, 250_000)
-	if f.run(2 * time.Second); len(f.view.Plan) == 0 {
+	f.run(2 * time.Second)
+	if len(f.view.Plan) == 0 {
 		t.Fatal("nothing is transferred")
 	}
 }
@@ -108,7 +112,8 @@ func TestAWeakFollowerIsRelievedToo(t *testing.T) {
 	f := newSimCluster(t, 30, Fractions, 1, 0)
 	f.cpuLimit[f.view.Groups[0].Members[1]] = 0.03
 	f.surge(0)
-	if f.run(10 * time.Second); f.utilization() > highMark+0.05 {
+	f.run(10 * time.Second)
+	if f.utilization() > highMark+0.05 {
 		t.Fatalf("utilization %.2f", f.utilization())
 	}
 }
@@ -118,7 +123,8 @@ func TestWithNoRoomAnywhereNothingIsPassedAround(t *testing.T) {
 	f.surge(0)
 	f.run(10 * time.Second)
 	edits := f.edits
-	if f.run(time.Minute); f.edits > edits+2 || f.StillOverloaded() != 1 {
+	f.run(time.Minute)
+	if f.edits > edits+2 || f.StillOverloaded() != 1 {
 		t.Fatalf("%d further edits, %d stations overloaded", f.edits-edits, f.StillOverloaded())
 	}
 }
@@ -136,7 +142,8 @@ func TestADestinationThatSurgesOrDiesLosesItsSlots(t *testing.T) {
 		if event == "surges" {
 			f.surge(destination)
 		}
-		if f.run(12 * time.Second); f.transferredIn()[destination] > 0 || f.utilization() > highMark+0.05 {
+		f.run(12 * time.Second)
+		if f.transferredIn()[destination] > 0 || f.utilization() > highMark+0.05 {
 			t.Errorf("station %d %s: utilization %.2f with %v", destination, event, f.utilization(), f.transferredIn())
 		}
 	}
@@ -148,11 +155,13 @@ func TestANewLeaderKeepsThePlanThatItFinds(t *testing.T) {
 	f.run(40 * time.Second)
 	edits := f.edits
 	f.newLeader(Full)
-	if f.run(30 * time.Second); f.edits != edits {
+	f.run(30 * time.Second)
+	if f.edits != edits {
 		t.Errorf("%d further edits", f.edits-edits)
 	}
 	f.newLeader(Off)
-	if f.run(2 * time.Second); len(f.view.Plan) != 0 {
+	f.run(2 * time.Second)
+	if len(f.view.Plan) != 0 {
 		t.Error("the plan outlives being turned off")
 	}
 }
@@ -179,11 +188,13 @@ func TestAGroupWithASlowUplinkDeliversPanesForAsLongAsItNeedsTo(t *testing.T) {
 	if chosen.Form != view.Panes || chosen.ErrorBudget != 0.5 || !strings.Contains(chosen.Reason, "uplink") || len(f.view.Deliveries) != 1 {
 		t.Fatal(f.view.Deliveries)
 	}
-	if f.run(time.Minute); f.view.Deliveries[0] != chosen || len(f.view.Plan) > 0 {
+	f.run(time.Minute)
+	if f.view.Deliveries[0] != chosen || len(f.view.Plan) > 0 {
 		t.Fatal(f.view.Deliveries, f.view.Plan)
 	}
 	f.heat(0, 2, 0)
-	if f.run(25 * time.Second); len(f.view.Deliveries) != 0 {
+	f.run(25 * time.Second)
+	if len(f.view.Deliveries) != 0 {
 		t.Fatal(f.view.Deliveries)
 	}
 }
@@ -191,7 +202,8 @@ func TestAGroupWithASlowUplinkDeliversPanesForAsLongAsItNeedsTo(t *testing.T) {
 func TestAForcedFormAppliesToEveryGroup(t *testing.T) {
 	f := newSimCluster(t, 30, Off, 1, 25e6)
 	f.settings.Form = new(view.Compact)
-	if f.run(2 * time.Second); len(f.view.Deliveries) != 30 || f.view.Deliveries[7].Form != view.Compact {
+	f.run(2 * time.Second)
+	if len(f.view.Deliveries) != 30 || f.view.Deliveries[7].Form != view.Compact {
 		t.Fatal(f.view.Deliveries)
 	}
 }

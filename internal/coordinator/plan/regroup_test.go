@@ -144,7 +144,8 @@ func TestThereAreMoreHubsForMoreReadingsAndNoneComeAndGoAtTheEdge(t *testing.T) 
 	r.expect(10, 1, 24)
 	// Every few minutes the load is a fifth more or less, for long enough to count.
 	r.rate = func(city.ShardID) int { return []int{29_000, 20_000}[r.now/(5*time.Minute)%2] + r.random.IntN(500) }
-	if r.expect(60, 0, 24); r.reseats != 0 {
+	r.expect(60, 0, 24)
+	if r.reseats != 0 {
 		t.Errorf("seats have moved %d times", r.reseats)
 	}
 }
@@ -194,7 +195,8 @@ func TestADataCentresSeatsAndWritersEvenOutAsStationsComeAndGo(t *testing.T) {
 				t.Fatalf("of %v, the seats are %v and the writers %v", stations, seats, writes)
 			}
 		}
-		if r.expect(10, 0, len(stations)); r.reseats != 0 {
+		r.expect(10, 0, len(stations))
+		if r.reseats != 0 {
 			t.Errorf("seats have moved %d more times", r.reseats)
 		}
 	}

@@ -162,7 +162,8 @@ func TestMostWritersHaveTheirRoundsAtAboutTheSameTimeAsTheirBackups(t *testing.T
 				apart++
 			}
 		}
-		if t.Logf("%d of %d are out of step", apart, n); apart > n/4 {
+		t.Logf("%d of %d are out of step", apart, n)
+		if apart > n/4 {
 			t.Fail()
 		}
 	}

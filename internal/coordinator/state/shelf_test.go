@@ -54,7 +54,8 @@ func TestAGroupIsAsBeforeOrAsAfterACommitThatIsCutShort(t *testing.T) {
 		if err := s.term.Commit(rows[:1+s.random.IntN(len(rows))]); err != nil {
 			t.Fatal(err)
 		}
-		if s.elect(); !reflect.DeepEqual(s.View.Groups[7], before) && !reflect.DeepEqual(s.View.Groups[7], after) {
+		s.elect()
+		if !reflect.DeepEqual(s.View.Groups[7], before) && !reflect.DeepEqual(s.View.Groups[7], after) {
 			t.Fatalf("got %+v\nwant %+v\nor %+v", s.View.Groups[7], before, after)
 		}
 	}

@@ -150,7 +150,8 @@ func (r *Rule) describe(n *Notification, e *Event) {
 	}
 	own := *r
 	own.limitMPS = s.LimitMPS
-	if own.annotate(n.Annotations, place, s.Value); s.Standstill {
+	own.annotate(n.Annotations, place, s.Value)
+	if s.Standstill {
 		n.Annotations["summary"] = place + " is at a standstill: all or nearly all of its vehicles stand still"
 	}
 }

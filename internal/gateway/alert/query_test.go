@@ -75,7 +75,8 @@ func TestAnEmptyWindowThatMayGrowIsNoEmptyRoadAndNoOutage(t *testing.T) {
 	for end := int64(1000); end < 20_000; end += 1000 {
 		r.step(q, &api.Answer{Status: api.Empty, Observed: 1, EndMS: end})
 	}
-	if r.expect(t, ""); r.counts() != (api.Matches{NoVerdict: 1}) {
+	r.expect(t, "")
+	if r.counts() != (api.Matches{NoVerdict: 1}) {
 		t.Errorf("%+v", r.counts())
 	}
 }
@@ -104,7 +105,8 @@ func TestSpeedingEndsWithAnEmptyWindowUnlessItIsInDoubt(t *testing.T) {
 				step := func(a *api.Answer, heard string, want api.Matches) {
 					t.Helper()
 					r.step(q, a)
-					if r.expect(t, heard); r.counts() != want {
+					r.expect(t, heard)
+					if r.counts() != want {
 						t.Errorf("at %d ms: %+v, want %+v", a.EndMS, r.counts(), want)
 					}
 				}
@@ -184,7 +186,8 @@ func TestNoKindOfDoubtEndsAnAlertOrStopsOneFromFiring(t *testing.T) {
 		r, q := newReceiver(anyJam, 0), roadWithLimit("q", 20)
 		clear, jam, clearAgain := medianAt(1, 19), medianAt(2, 1), medianAt(3, 19)
 		clear.Doubt, jam.Doubt, clearAgain.Doubt = []string{reason}, []string{reason}, []string{reason}
-		if r.step(q, clear); r.counts() != (api.Matches{NoVerdict: 1}) {
+		r.step(q, clear)
+		if r.counts() != (api.Matches{NoVerdict: 1}) {
 			t.Errorf("%s: %+v", reason, r.counts())
 		}
 		r.step(q, jam, clearAgain)

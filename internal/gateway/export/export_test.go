@@ -92,7 +92,8 @@ func TestARowStatesItsArea(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "a.parquet")
 	check(t, record(t, path, Refuse, []api.Answer{a}).Close()) // by way of a log in CSV
 	var file bytes.Buffer
-	if check(t, parquetToCSV(path, &file)); !strings.HasSuffix(file.String(), ",7,0c582db164467517,-3.1,53.3,-3.0200001,53.36,,,,,,,,,,,,,,,,,\n") {
+	check(t, parquetToCSV(path, &file))
+	if !strings.HasSuffix(file.String(), ",7,0c582db164467517,-3.1,53.3,-3.0200001,53.36,,,,,,,,,,,,,,,,,\n") {
 		t.Errorf("got %s", &file)
 	}
 }

@@ -125,7 +125,8 @@ func (r *Recording) prepare(mode Mode) error {
 	if err != nil {
 		return err
 	}
-	if r.size.Store(r.completeBytes); r.completeBytes == 0 {
+	r.size.Store(r.completeBytes)
+	if r.completeBytes == 0 {
 		r.pending.WriteString(header)
 		err = r.appendPending()
 	}
@@ -255,7 +256,8 @@ func (r *Recording) convert(size int64) error {
 		syncing.Go(r.log.Sync)
 		return cmp.Or(r.extend(w, io.NewSectionReader(r.log, 0, size), earlier, pieceBytes), syncing.Wait())
 	})
-	if r.converted.Close(); err != nil {
+	r.converted.Close()
+	if err != nil {
 		r.conversion = conversion{}
 	}
 	r.converted = file

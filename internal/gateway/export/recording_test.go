@@ -161,7 +161,8 @@ func TestAParquetFileThatGrowsPieceByPieceHasEachRowOfItsLogOnce(t *testing.T) {
 		for _, group := range groups {
 			check(t, copyRows(back, group))
 		}
-		if check(t, back.Close()); got.String() != log.String() {
+		check(t, back.Close())
+		if got.String() != log.String() {
 			t.Fatalf("the file has\n%s\nand the log\n%s", &got, &log)
 		}
 	}
@@ -222,7 +223,8 @@ func TestARecordingOfSegmentsThatIsCutAnywhereIsResumedWithEachRowOnce(t *testin
 		r, err := Record(path, Resume)
 		check(t, err)
 		check(t, r.Write(slices.DeleteFunc(slices.Clone(all), func(a api.Answer) bool { return a.EndMS <= r.LastEndMS["roads"] })...))
-		if check(t, r.Close()); !bytes.Equal(contents(t, path), whole) {
+		check(t, r.Close())
+		if !bytes.Equal(contents(t, path), whole) {
 			t.Fatalf("cut at %d, it has\n%s", cut, contents(t, path))
 		}
 	}

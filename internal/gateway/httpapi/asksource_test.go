@@ -38,7 +38,8 @@ func TestAShortWindowFromBeforeTheClusterIsAnsweredByTheArchiveAlone(t *testing.
 	r.archiveOneReading("test", end-60, end)
 	q := api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: 5, EndMS: end.Millis(), PatienceS: new(1.0)}
 	a, err := r.client(0).Ask(t.Context(), q)
-	if r.must(err); a.Count != 1 {
+	r.must(err)
+	if a.Count != 1 {
 		t.Errorf("%+v", a)
 	}
 	r.files.SetBefore(func(string, string) error { return errors.New("no such disk") })
@@ -65,7 +66,8 @@ func TestAWindowUpToNowDoesNotWaitForAStoreThatHangs(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	a, err := r.client(0).Ask(ctx, api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: 60})
-	if r.must(err); a.Status != api.OK {
+	r.must(err)
+	if a.Status != api.OK {
 		t.Errorf("%+v", a)
 	}
 }

@@ -6,7 +6,8 @@ func TestAGatewayTakesNoTimeFromALeaderThatNoStationBacks(t *testing.T) {
 	r := newHarness(t, 0)
 	r.batches = nil
 	b := r.start().backend
-	if b.askTime(t.Context()); b.do(b.Ready) == nil {
+	b.askTime(t.Context())
+	if b.do(b.Ready) == nil {
 		t.Error("it took the time of the centre's clocks")
 	}
 	r.mu.Lock()

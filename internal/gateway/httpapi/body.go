@@ -127,7 +127,8 @@ type lateRefusal struct {
 }
 
 func (w *lateRefusal) WriteHeader(status int) {
-	if w.ResponseWriter.WriteHeader(status); status >= http.StatusBadRequest {
+	w.ResponseWriter.WriteHeader(status)
+	if status >= http.StatusBadRequest {
 		w.text = new(bytes.Buffer)
 	}
 }

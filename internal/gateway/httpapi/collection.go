@@ -49,7 +49,8 @@ func (h *queryHandlers) putCollection(ctx context.Context, in *struct{ Body api.
 		} else if put.Failure != nil {
 			return nil, refuse(put.Failure.Status, featureField(features[i]), "%s", put.Failure.Detail)
 		}
-		if put.Fill(q); !put.IsNew {
+		put.Fill(q)
+		if !put.IsNew {
 			h.fillOwner(q)
 		}
 		if list.Queries[i], err = control.RegisteredOf(q, area.Digest(q.Area)); err != nil {

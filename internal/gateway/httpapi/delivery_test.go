@@ -76,7 +76,8 @@ func TestAnAlertIsSavedBeforeItIsPosted(t *testing.T) {
 		seen := map[string]bool{}
 		r.send(r.ok("q", 1, 300))
 		fired := r.next(seen, "q firing")
-		if r.replaceGateway(); r.savedShards() == 0 {
+		r.replaceGateway()
+		if r.savedShards() == 0 {
 			t.Fatal("the receiver has an alert that no other gateway could learn of")
 		}
 		r.send(r.ok("q", 1, 1900), r.ok("q", 2, 1900))
@@ -177,7 +178,8 @@ func TestARulePostsAfterTheOneThatItHasReplaced(t *testing.T) {
 	statuses := make(chan string, 100)
 	hook := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var list []alert.Notification
-		if json.NewDecoder(r.Body).Decode(&list); list[0].Status == "resolved" && tries.Add(1) == 1 {
+		json.NewDecoder(r.Body).Decode(&list)
+		if list[0].Status == "resolved" && tries.Add(1) == 1 {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		} else {
 			statuses <- list[0].Status

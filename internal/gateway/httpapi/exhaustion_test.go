@@ -87,7 +87,8 @@ func TestTheDefinitionOfADeletedQueryIsSmallerThanWhatItsTokenWasCharged(t *test
 		stored += len(data)
 	}
 	deleted, err := r.client(0).DeletedQueries(ctx, "q")
-	if r.must(err); stored > len(largeQuery().Area.Coordinates)/2 || len(deleted) != 1 || len(deleted[0].Area.Coordinates) > 2 {
+	r.must(err)
+	if stored > len(largeQuery().Area.Coordinates)/2 || len(deleted) != 1 || len(deleted[0].Area.Coordinates) > 2 {
 		t.Errorf("the store has %d bytes, and lists %.2000v", stored, deleted)
 	}
 }
@@ -167,7 +168,8 @@ func TestARefusalIsWrittenOnlyWhenTheValidatorHasLetGoOfItsErrors(t *testing.T) 
 	r.must(err)
 	request, w := httptest.NewRequest(http.MethodPut, "/v1/queries/q", strings.NewReader("{}")), &stackWatcher{ResponseRecorder: httptest.NewRecorder()}
 	request.Header.Set("Authorization", "Bearer "+token.Secret)
-	if r.gateways[0].web.Config.Handler.ServeHTTP(w, request); w.stack == nil || strings.Contains(string(w.stack), "huma") {
+	r.gateways[0].web.Config.Handler.ServeHTTP(w, request)
+	if w.stack == nil || strings.Contains(string(w.stack), "huma") {
 		t.Errorf("it is written within %s", w.stack)
 	}
 }

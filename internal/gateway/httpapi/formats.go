@@ -28,7 +28,8 @@ func (f *eventFormat) begin() error {
 
 func (f *eventFormat) showLife() error {
 	f.warnIfIsolated()
-	if f.announcePause(); len(f.text) == 0 {
+	f.announcePause()
+	if len(f.text) == 0 {
 		f.text = append(f.text, ":\n\n"...)
 	}
 	return f.write()

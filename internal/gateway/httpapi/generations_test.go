@@ -74,7 +74,8 @@ func TestTheIDOfAnEventOfOneQuerySaysWhichGenerationWasRead(t *testing.T) {
 	r, greater, _ := startBehind(t)
 	id := fmt.Sprint((testStart + 1).Millis(), "-", greater.Key)
 	lines := bufio.NewScanner(r.request("GET", "/v1/answers?query=ahead&keep_alive_ms=20", "", "Last-Event-ID", id).Body)
-	if lines.Scan(); !strings.HasPrefix(lines.Text(), ":") {
+	lines.Scan()
+	if !strings.HasPrefix(lines.Text(), ":") {
 		t.Errorf("a generation that may have been replaced is streamed: %s", lines.Text())
 	}
 }

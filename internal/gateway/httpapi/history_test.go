@@ -60,7 +60,8 @@ func TestTheHistoryRouteAnswersAsALiveQueryWould(t *testing.T) {
 		response := r.request("GET", span+"&"+bad, "")
 		var problem api.Problem
 		name, _, _ := strings.Cut(bad, "=")
-		if r.must(json.NewDecoder(response.Body).Decode(&problem)); problem.Status != http.StatusUnprocessableEntity || !strings.Contains(problem.Detail, name) {
+		r.must(json.NewDecoder(response.Body).Decode(&problem))
+		if problem.Status != http.StatusUnprocessableEntity || !strings.Contains(problem.Detail, name) {
 			t.Errorf("%s gives %+v", bad, problem)
 		}
 	}
@@ -115,7 +116,8 @@ func TestOnlyItsOwnerChangesAQueryOrItsHistory(t *testing.T) {
 	r.must(owner.ImportHistory(ctx, twoBins("a")))
 	r.refused(errorOf(other.ChangeQuery(ctx, "a", api.Change{WindowS: new(5)})), http.StatusForbidden, "another token")
 	changed, err := r.as("root").ChangeQuery(ctx, "a", api.Change{WindowS: new(5)})
-	if r.must(err); changed.Owner != "owner" || changed.WindowS != 5 || changed.RefreshS != 1 {
+	r.must(err)
+	if changed.Owner != "owner" || changed.WindowS != 5 || changed.RefreshS != 1 {
 		t.Errorf("%+v", changed)
 	}
 	r.refused(errorOf(owner.PutQuery(ctx, "a", someQuery())), http.StatusConflict, "PATCH")
@@ -142,7 +144,8 @@ func TestAQueryAndItsRuleAreChangedWithoutLosingHistory(t *testing.T) {
 	r.must(errorOf(c.ReplaceRule(ctx, "jam", rule)))
 	r.must(errorOf(c.ChangeQuery(ctx, "a", api.Change{Quantiles: &[]float64{1}, RefreshS: new(2)})))
 	answers, err := c.History(ctx, api.HistoryRequest{FromMS: hourAgo, ToMS: hourAgo + 600_000})
-	if r.must(err); len(answers) != 1 || answers[0].Count != 4 || answers[0].Values[0].SpeedMPS != 20 {
+	r.must(err)
+	if len(answers) != 1 || answers[0].Count != 4 || answers[0].Values[0].SpeedMPS != 20 {
 		t.Errorf("%+v", answers)
 	}
 }
@@ -183,7 +186,8 @@ func TestAnEmptyBinThatIsAGuessReplacesNoReadings(t *testing.T) {
 		empty.KeepReadings = want > 0
 		r.must(r.client(0).ImportHistory(ctx, empty))
 		answers, err := r.client(0).History(ctx, api.HistoryRequest{FromMS: hourAgo - 300_000, ToMS: hourAgo + 300_000})
-		if r.must(err); answers[0].Count != want || answers[0].Imported != 1 {
+		r.must(err)
+		if answers[0].Count != want || answers[0].Imported != 1 {
 			t.Errorf("with keep_readings %v: %+v", empty.KeepReadings, answers[0])
 		}
 	}
@@ -265,7 +269,8 @@ func TestAReadThatFailsInTheBriefTurnGetsAFullOne(t *testing.T) {
 			return 0, history.ErrTooLarge
 		})))
 	})
-	if router.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil)); tries.Load() != 2 {
+	router.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil))
+	if tries.Load() != 2 {
 		t.Errorf("it was tried %d times", tries.Load())
 	}
 }
@@ -297,7 +302,8 @@ func TestDeletingAQueryChangesNoFigureOfItsHistory(t *testing.T) {
 	r.must(err)
 	r.must(c.DeleteQuery(ctx, "a"))
 	after, err := c.History(ctx, request)
-	if r.must(err); before[0].Count != 4 || !reflect.DeepEqual(before, after) {
+	r.must(err)
+	if before[0].Count != 4 || !reflect.DeepEqual(before, after) {
 		t.Errorf("%+v became %+v", before, after)
 	}
 }

@@ -60,7 +60,8 @@ func TestAnEarlierClustersMaskHidesOnlyItsGroupAndCanBeUndone(t *testing.T) {
 		if got := ask(); got != want {
 			t.Errorf("with group %d masked it is %s, after %+v", group, got, done)
 		}
-		if r.mask("DELETE", mask); ask() != api.OK {
+		r.mask("DELETE", mask)
+		if ask() != api.OK {
 			t.Errorf("without the mask of group %d it is %s", group, ask())
 		}
 	}
@@ -70,7 +71,8 @@ func TestAMaskIsInTheStoreWhenItIsAcknowledged(t *testing.T) {
 	r, mask := newMaskingHarness(t), api.Mask{Group: 2, Span: api.Span{FromMS: 5000, ToMS: 9000}}
 	r.mask("PUT", mask)
 	stored, err := (&history.History{Store: &r.files, Cluster: "test"}).StoredMasks(t.Context())
-	if r.must(err); !slices.Equal(stored, []history.StoredMask{{Mask: mask, Changes: 1}}) {
+	r.must(err)
+	if !slices.Equal(stored, []history.StoredMask{{Mask: mask, Changes: 1}}) {
 		t.Errorf("the store has %v", stored)
 	}
 }
@@ -83,7 +85,8 @@ func TestAMaskThatOnlyTheStoreHasOutlastsASnapshotOfTheWholeCluster(t *testing.T
 	r.mu.Unlock()
 	r.mask("PUT", api.Mask{Group: 1, Span: kept.Span}) // or the store would be told only after some seconds
 	stored, err := (&history.History{Store: &r.files, Cluster: "test"}).StoredMasks(t.Context())
-	if r.must(err); !slices.Contains(stored, history.StoredMask{Mask: kept, Changes: 1}) {
+	r.must(err)
+	if !slices.Contains(stored, history.StoredMask{Mask: kept, Changes: 1}) {
 		t.Errorf("nobody has lifted %v, and the store has %v", kept, stored)
 	}
 	r.mu.Lock()
@@ -103,7 +106,8 @@ func TestAMaskThatWasLiftedStaysSoThoughTheStoreStillHasIt(t *testing.T) {
 	r.must(kept.ReplaceMasks(t.Context(), nil, backup))
 	r.mask("PUT", api.Mask{Group: 1, Span: lifted.Span})
 	stored, err := kept.StoredMasks(t.Context())
-	if r.must(err); len(stored) != 1 || stored[0].Group != 1 {
+	r.must(err)
+	if len(stored) != 1 || stored[0].Group != 1 {
 		t.Errorf("the store has %v", stored)
 	}
 }
@@ -139,7 +143,8 @@ func TestWhatOnlyTheStoreMasksIsHiddenFromTheStart(t *testing.T) {
 		t.Errorf("history has %+v", past)
 	}
 	a, err := r.client(0).Ask(t.Context(), api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: int(bin), EndMS: (start + bin).Millis()})
-	if r.must(err); a.Status != api.Incomplete {
+	r.must(err)
+	if a.Status != api.Incomplete {
 		t.Errorf("the archive has %+v", a)
 	}
 }
@@ -172,7 +177,8 @@ func TestAWindowIsIncompleteWhereOnlyAdoptedBinsHaveItsReadings(t *testing.T) {
 			r.answerFromStations(int(end+10-testStart), 1234)
 		}
 		a, err := r.client(0).Ask(t.Context(), api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: window, EndMS: (end + 10).Millis()})
-		if r.must(err); a.Status != api.Incomplete || math.Abs(a.Covered-10/float64(window)) > 1e-9 {
+		r.must(err)
+		if a.Status != api.Incomplete || math.Abs(a.Covered-10/float64(window)) > 1e-9 {
 			t.Errorf("%+v", a)
 		}
 	}

@@ -68,7 +68,8 @@ func TestAQueryThatGotBinsJustBeforeTheStoresBackupIsListedOnceThatIsPutBack(t *
 	r.files.SetBefore(func(call, name string) error {
 		if call == "write" && strings.HasSuffix(name, ".parquet") {
 			defined, err := (&history.History{Store: &r.files, Cluster: "test"}).Defined(ctx)
-			if written.Store(true); err != nil || len(defined) == 0 {
+			written.Store(true)
+			if err != nil || len(defined) == 0 {
 				undefined.Add(1)
 			}
 		}
@@ -150,7 +151,8 @@ func TestAQueryThatIsDeletedWhileTheStoreFailsIsKeptForMendingThoughItsGatewaySt
 	fails.Store(false)
 	r.start()
 	listed, err := r.client(1).DeletedQueries(t.Context(), "q")
-	if r.must(err); len(r.keptForMending()) != 1 {
+	r.must(err)
+	if len(r.keptForMending()) != 1 {
 		t.Errorf("%d deleted queries are listed, and %d are kept for mending", len(listed), len(r.keptForMending()))
 	}
 }

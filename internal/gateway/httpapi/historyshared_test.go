@@ -41,7 +41,8 @@ func TestBinsThatLackAnEarlierClustersReadingsAreMaskedOnce(t *testing.T) {
 		want := func(gateway int, status string) {
 			t.Helper()
 			a, err := r.client(gateway).Ask(t.Context(), api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: 5, EndMS: (shared + bin).Millis()})
-			if r.must(err); a.Status != status {
+			r.must(err)
+			if a.Status != status {
 				t.Errorf("in the folder %q the shared bin is %s, and not %s", folder, a.Status, status)
 			}
 		}

@@ -27,7 +27,8 @@ func TestOnlyATokenThatMayAskIsShownTheCellOfALoneVehicle(t *testing.T) {
 	})
 	for token, want := range map[string][]uint32{reader.Secret: {8}, "root": {7, 8}} {
 		cells, err := r.as(token).Cells(t.Context())
-		if r.must(err); !slices.Equal(cells.Cell, want) || len(cells.Count) != len(want) || len(cells.MedianMPS) != len(want) {
+		r.must(err)
+		if !slices.Equal(cells.Cell, want) || len(cells.Count) != len(want) || len(cells.MedianMPS) != len(want) {
 			t.Errorf("got %+v, want cells %v", cells, want)
 		}
 	}
@@ -37,7 +38,8 @@ func TestRepeatingAnothersQueryNamesItsRealOwner(t *testing.T) {
 	r := newHarnessWithTokens(t)
 	for _, name := range []string{"first", "second"} {
 		q, err := r.tenant(name, api.Limits{}).PutQuery(t.Context(), "q", someQuery())
-		if r.must(err); q.Owner != "first" {
+		r.must(err)
+		if q.Owner != "first" {
 			t.Errorf("%s is told that the owner is %q", name, q.Owner)
 		}
 	}
@@ -56,11 +58,13 @@ func TestUnderTheFloorAQuestionCannotTellOneReadingFromNone(t *testing.T) {
 	for _, speed := range []float64{8, 10} { // The reading has 9.
 		q := api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: 5, EndMS: end.Millis(), MinSpeedMPS: speed, MinCount: 30}
 		a, err := tenant.Ask(t.Context(), q)
-		if r.must(err); a.Status != api.Withheld {
+		r.must(err)
+		if a.Status != api.Withheld {
 			t.Errorf("from %v m/s it is %s", speed, a.Status)
 		}
 		a, err = r.as("root").Ask(t.Context(), q)
-		if r.must(err); speed == 10 && a.Status != api.Empty {
+		r.must(err)
+		if speed == 10 && a.Status != api.Empty {
 			t.Errorf("an administrator is told %s", a.Status)
 		}
 	}

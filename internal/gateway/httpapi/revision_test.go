@@ -139,7 +139,8 @@ func TestARequestWithoutARevisionThatMayHaveLainThroughAPauseIsMeantForTheTimeBe
 	if got := deleteANewQuery(); got != before {
 		t.Errorf("the pause began at revision %d, and the leader was told %d", before, got)
 	}
-	if run(10); deleteANewQuery() <= before {
+	run(10)
+	if deleteANewQuery() <= before {
 		t.Error("a request that comes well after the pause is still meant for the time before it")
 	}
 }

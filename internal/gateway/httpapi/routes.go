@@ -151,7 +151,8 @@ func register[I, O any](rs *routes, o operation, handler func(context.Context, *
 		DefaultStatus: o.status, SkipValidateBody: o.unchecked, Security: []map[string][]string{{"token": o.right.Names()}},
 	}, func(ctx context.Context, in *I) (*O, error) {
 		err := reserve(ctx, heapBytes(reflect.ValueOf(in).Elem().FieldByName("Body")))
-		if endTurn(ctx); err != nil {
+		endTurn(ctx)
+		if err != nil {
 			return nil, err
 		}
 		out, err := handler(ctx, in)

@@ -64,7 +64,8 @@ func TestOneRuleFollowsEachQuerysLimitAndLabels(t *testing.T) {
 		t.Error(n.Annotations)
 	}
 	a, err := r.client(0).Alert(t.Context(), "jam")
-	if r.must(err); a.State != api.Firing || *a.Matches != (api.Matches{Firing: 1, Normal: 1}) || len(a.Queries) != 1 || a.Queries[0].Query != "fast" {
+	r.must(err)
+	if a.State != api.Firing || *a.Matches != (api.Matches{Firing: 1, Normal: 1}) || len(a.Queries) != 1 || a.Queries[0].Query != "fast" {
 		t.Errorf("got %+v, %+v", a, a.Matches)
 	}
 	r.change("slow", api.Change{LimitMPS: new(20.0), ThresholdsMPS: &[]float64{}})

@@ -82,7 +82,8 @@ func (s *stream) run(ctx context.Context) {
 			checked = true
 			continue
 		}
-		if s.format.gather(); !s.idle(ctx, idleTimer) {
+		s.format.gather()
+		if !s.idle(ctx, idleTimer) {
 			return
 		}
 	}

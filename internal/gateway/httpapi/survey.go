@@ -109,7 +109,8 @@ func (r *ranker) survey() ([]surveyed, error) {
 			many = true
 		}
 	}
-	if flush(); err == nil && many {
+	flush()
+	if err == nil && many {
 		r.last, r.until = all, time.Now().Add(min(9*time.Since(began), 5*time.Second))
 	}
 	return all, err

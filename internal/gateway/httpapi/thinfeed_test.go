@@ -96,7 +96,8 @@ func streetWindow(reports []report, end int) (a answer.Answer) {
 		first, last = min(first, start), max(last, start)
 	}
 	a.Observed, a.MayGrow = 1, true
-	if sum.Answer(&view.Spec{Quantiles: []float64{0.5}}, &a); a.Count > 0 {
+	sum.Answer(&view.Spec{Quantiles: []float64{0.5}}, &a)
+	if a.Count > 0 {
 		a.Flow.Before, a.Flow.After = first-(end-window), end-last-step
 	}
 	if a.NeedsStop(window) {
@@ -176,7 +177,8 @@ func TestQueuesLeadTheRankingOfAThinFeed(t *testing.T) {
 
 	r.must(r.client(0).ImportHistory(t.Context(), hour))
 	worst, err := r.client(0).WorstIn(t.Context(), client.Search{}, api.Period{FromMS: hourAgo - 3600_000, ToMS: hourAgo})
-	if r.must(err); leading(worst) != 3 {
+	r.must(err)
+	if leading(worst) != 3 {
 		t.Errorf("over the hour: %+v", worst.Ranking)
 	}
 }

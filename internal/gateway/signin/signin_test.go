@@ -144,7 +144,8 @@ func TestACodeIsShownOnlyInWaysThatTheProviderMayTake(t *testing.T) {
 			} else if r.FormValue("client_secret") != "" {
 				used = post
 			}
-			if tries <- used; used == c.want[len(c.want)-1] {
+			tries <- used
+			if used == c.want[len(c.want)-1] {
 				refusal = "invalid_grant"
 			}
 			w.WriteHeader(http.StatusBadRequest)

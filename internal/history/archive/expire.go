@@ -62,7 +62,8 @@ func (a *Archive) observedOn(ctx context.Context, midnight reading.Second) (bool
 		if err != nil {
 			return false, err
 		}
-		if slices.SortFunc(files, func(a, b file) int { return cmp.Compare(b.size, a.size) }); len(files) > 2 {
+		slices.SortFunc(files, func(a, b file) int { return cmp.Compare(b.size, a.size) })
+		if len(files) > 2 {
 			files = slices.Delete(files, 1, len(files)-1)
 		}
 		for _, f := range files {

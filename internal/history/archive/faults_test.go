@@ -176,7 +176,8 @@ func TestDaysThatAClockHasSkippedExpireNothing(t *testing.T) {
 	expireAfter(1, past.Unwatched)
 	f.wantAllOnce("after the leap")
 	f.must(os.WriteFile(filepath.Join(f.files("day=*")[0], ".DS_Store"), nil, 0o644))
-	if expireAfter(6, func(e past.Extent) *past.Block { return &past.Block{Extent: e} }); len(f.files("day=*")) != 3 {
+	expireAfter(6, func(e past.Extent) *past.Block { return &past.Block{Extent: e} })
+	if len(f.files("day=*")) != 3 {
 		t.Errorf("after days of empty roads it has %v", f.files("day=*"))
 	}
 }

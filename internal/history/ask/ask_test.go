@@ -139,7 +139,8 @@ func (w *world) period(from, to reading.Second, r api.HistoryRequest) *history.P
 
 func (w *world) ask(q Question) []Answer {
 	answers, err := w.Answer(w.t.Context(), q, func(float64) {})
-	if w.must(err); len(answers) != q.Period.Steps() {
+	w.must(err)
+	if len(answers) != q.Period.Steps() {
 		w.t.Fatalf("%d answers for %d steps", len(answers), q.Period.Steps())
 	}
 	return answers
@@ -287,7 +288,8 @@ func TestACompactionDuringAQuestionChangesNothing(t *testing.T) {
 		}
 		return nil
 	}
-	if w.checkAll(wide, w.period(0, 26*bin, api.HistoryRequest{})); !compacted.Load() {
+	w.checkAll(wide, w.period(0, 26*bin, api.HistoryRequest{}))
+	if !compacted.Load() {
 		t.Error("there was no compaction")
 	}
 }
@@ -406,7 +408,8 @@ func TestARemovedJobIsCancelledAndFewFinishedOnesAreKept(t *testing.T) {
 			t.Fatalf("job %d gave %d", i, got)
 		}
 	}
-	if <-began; jobs.Find(slow.ID).Progress() != 0.25 || len(jobs.byID) != 1+mostKept {
+	<-began
+	if jobs.Find(slow.ID).Progress() != 0.25 || len(jobs.byID) != 1+mostKept {
 		t.Errorf("the progress is %v, and %d jobs are kept", slow.Progress(), len(jobs.byID))
 	}
 	jobs.Remove(slow)

@@ -79,7 +79,8 @@ func TestBinsFromTheArchiveComeAfterTheirQuerysDefinition(t *testing.T) {
 		}
 		return nil
 	}
-	if w.must(w.Mend(t.Context(), w.kept(), []*view.Query{western}, past.Hour)); files == 0 {
+	w.must(w.Mend(t.Context(), w.kept(), []*view.Query{western}, past.Hour))
+	if files == 0 {
 		t.Error("no bins were made")
 	}
 }

@@ -37,7 +37,8 @@ func TestOldBinsAreMadeInPiecesThatFitTheMemory(t *testing.T) {
 			more, err = b.Advance(t.Context(), w.Source, kept, queries)
 			w.must(err)
 		}
-		if w.must(w.Mend(t.Context(), kept, queries, past.Hour)); files < 5*len(queries) {
+		w.must(w.Mend(t.Context(), kept, queries, past.Hour))
+		if files < 5*len(queries) {
 			t.Errorf("five hours or more of %d queries were written in %d pieces", len(queries), files)
 		}
 		p := w.period(bin, 19*bin, api.HistoryRequest{StepS: 3 * int64(bin)})

@@ -157,7 +157,8 @@ func TestASegmentOutsideTheCityHasAnEmptyAnswer(t *testing.T) {
 	outside := roads.Segment(m.Segments() - 1)
 	for _, chosen := range [][]roads.Segment{{outside}, {0, outside}} {
 		answers, err := w.Answer(t.Context(), Question{Query: networkQuery(), Period: w.period(0, past.Hour, api.HistoryRequest{}), Segments: &Segments{m, chosen}}, func(float64) {})
-		if w.must(err); len(answers) != len(chosen) || answers[len(chosen)-1].Status != answer.Empty {
+		w.must(err)
+		if len(answers) != len(chosen) || answers[len(chosen)-1].Status != answer.Empty {
 			t.Errorf("%+v", answers)
 		}
 	}

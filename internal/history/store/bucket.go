@@ -85,7 +85,8 @@ func (b *bucket) ListFolders(ctx context.Context, parent, first, last string) (m
 	found, prefix := map[string][]Entry{}, path.Join(b.prefix, parent)+"/"
 	before := first[:max(0, len(first)-1)] // A server with real folders takes a folder's own name to mean after all that it holds.
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, StartAfter: prefix + before, Recursive: true}) {
-		if stalled.Reset(callTimeout); object.Err != nil {
+		stalled.Reset(callTimeout)
+		if object.Err != nil {
 			return nil, object.Err
 		}
 		folder, name, _ := strings.Cut(strings.TrimPrefix(object.Key, prefix), "/")

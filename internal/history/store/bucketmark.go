@@ -139,7 +139,8 @@ func (b *bucket) verifyAfter(ctx context.Context, age time.Duration) (string, er
 // see notes a mark that is in the bucket. The caller holds the lock.
 func (b *bucket) see(mark string) {
 	if m := &b.marks; !slices.Contains(m.known.seen, mark) {
-		if m.known.see(mark); m.note != "" {
+		m.known.see(mark)
+		if m.note != "" {
 			_ = m.known.write(m.note, b.address()) // A sound store does not depend on the node's own disk.
 		}
 	}

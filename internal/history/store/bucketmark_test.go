@@ -55,7 +55,8 @@ func TestABucketOfTheSameNameOnAnotherServerIsNotWritten(t *testing.T) {
 	_, mark, err := onNewServer().Propose()
 	check(t, err)
 	namesake := onNewServer()
-	if namesake.Expect(mark); namesake.Write(t.Context(), "c/a", nil) == nil {
+	namesake.Expect(mark)
+	if namesake.Write(t.Context(), "c/a", nil) == nil {
 		t.Error("a file went to another server")
 	}
 }

@@ -409,7 +409,8 @@ func TestOtherUsersCanReadHistoryButNotTheArchive(t *testing.T) {
 	for name, want := range map[string]fs.FileMode{"c/day/a": 0o644, "c/_archive/day/a": 0o640, "c/_archive/_imports/day/a": 0o640} {
 		check(t, f.Write(t.Context(), name, nil))
 		info, err := os.Stat(f.path(name))
-		if check(t, err); info.Mode() != want {
+		check(t, err)
+		if info.Mode() != want {
 			t.Errorf("%s has mode %v", name, info.Mode())
 		}
 	}

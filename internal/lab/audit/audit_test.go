@@ -87,7 +87,8 @@ func TestTheIndexFindsWhatTestingEveryReadingFinds(t *testing.T) {
 		x := index{bucketGrid: &l}
 		got := make([]uint32, len(want))
 		x.fill(readings, make([]uint32, len(readings)))
-		if x.count(l.footprint(a), nil, []int{0}, got); !slices.Equal(got, want) {
+		x.count(l.footprint(a), nil, []int{0}, got)
+		if !slices.Equal(got, want) {
 			t.Fatal("the index lost, doubled or added a reading")
 		}
 	})

@@ -174,7 +174,8 @@ func TestReadingsAreInDoubtIfTheirPartsRecordIsMissingOrHasNoRoomForThem(t *test
 	if got := count(combined); got[true] != present[true]+theirs || got[false] != present[false]-theirs {
 		t.Errorf("without the part: %v; if all its %d readings were saved: %v", got, theirs, present)
 	}
-	if combined.Sent.shrink(0); count(combined)[false] > 0 {
+	combined.Sent.shrink(0)
+	if count(combined)[false] > 0 {
 		t.Errorf("without any lists: %v", count(combined))
 	}
 }
@@ -189,7 +190,8 @@ func TestRefusingWorkOrCheckingTooLittleMakesARunVoid(t *testing.T) {
 		{"city", 0, 1999, true}, {"town", 0, 19_999, true}} {
 		r := Report{UnsavedFraction: c.unsaved, Result: audit.Result{Checked: c.checked}, Latency: latency.Summary{Count: 20_000}}
 		r.Profile, _ = Named(c.profile)
-		if r.checkValidity(r.UnsavedFraction); r.Void != c.void {
+		r.checkValidity(r.UnsavedFraction)
+		if r.Void != c.void {
 			t.Errorf("%+v: %v", c, r.Err())
 		}
 	}

@@ -91,7 +91,8 @@ func (p *Runner) Run(ctx context.Context, start reading.Second) (*Record, error)
 		working.Go(func() { r.Outage = watchOutage(ctx, p, start) })
 	}
 	working.Wait()
-	if unsubscribe(); p.Part.Count > 0 {
+	unsubscribe()
+	if p.Part.Count > 0 {
 		p.unsubscribe()
 		p.queryLoad.listening.Wait()
 		r.Fingerprint = p.model.Fingerprint()

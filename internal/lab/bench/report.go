@@ -251,7 +251,8 @@ func (r *Report) Print(w io.Writer) {
 	waits := func(name string, s latency.Summary) {
 		fmt.Fprintf(t, "%s\t%v\t%v\t%v\t%d\n", name, s.P50, s.P99, s.Max, s.Count)
 	}
-	if waits("window's end to answer", r.Latency); r.Profile.Roadside {
+	waits("window's end to answer", r.Latency)
+	if r.Profile.Roadside {
 		waits("  far from the district", r.FarLatency)
 	} else if r.Profile.Surge {
 		waits("  far from the stadium", r.FarLatency)

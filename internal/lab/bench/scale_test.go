@@ -55,7 +55,8 @@ func TestAThousandthOfARegionsRecordStaysUnder60KB(t *testing.T) {
 			}
 		}
 		encoded, err := r.encode()
-		if t.Log(name, len(encoded), "bytes"); err != nil || len(encoded) > 60_000 {
+		t.Log(name, len(encoded), "bytes")
+		if err != nil || len(encoded) > 60_000 {
 			t.Errorf("%s: %d bytes, %v", name, len(encoded), err)
 		}
 	}

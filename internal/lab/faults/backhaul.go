@@ -130,7 +130,8 @@ func (s *injection) sendOnce(stream *client.Stream, batch []client.Reading) map[
 		return nil
 	}
 	for i, status := range <-acked {
-		if s.vehicles.recordAck(batch[i], status); status != client.Shed && stream.Err() == nil {
+		s.vehicles.recordAck(batch[i], status)
+		if status != client.Shed && stream.Err() == nil {
 			taken[batch[i]] = status
 		}
 	}
@@ -144,7 +145,8 @@ func (s *injection) demandSaved(asker *client.Sender, station city.StationID, ta
 		readings := slices.Collect(maps.Keys(taken))
 		statuses, err := asker.Send(ctx, readings)
 		for i, r := range readings {
-			switch s.vehicles.recordAck(r, statuses[i]); {
+			s.vehicles.recordAck(r, statuses[i])
+			switch {
 			case statuses[i] == client.Shed && err == nil: // Only the question was shed.
 				continue
 			case statuses[i] == client.Late && taken[r] == client.Unknown:

@@ -57,7 +57,8 @@ func (s *injection) awaitTakeovers(lostAt time.Time, lost []string) {
 		return err
 	}))
 	took := time.Since(lostAt)
-	if s.say("every group with a survivor saves after %.1f s", took.Seconds()); saved && s.Timed && took > takeoverLimit {
+	s.say("every group with a survivor saves after %.1f s", took.Seconds())
+	if saved && s.Timed && took > takeoverLimit {
 		s.violation(Slow, "with %s lost, a group saved nothing for %.1f s, and %v are allowed", list(lost), took.Seconds(), takeoverLimit)
 	}
 }

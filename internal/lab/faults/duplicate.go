@@ -29,7 +29,8 @@ func duplicate(s *injection) {
 	if s.stuck || !s.awaitSuperseded() {
 		return
 	}
-	if s.hold(); !successor.Running(s.victim) {
+	s.hold()
+	if !successor.Running(s.victim) {
 		s.violation(Crash, "the new %s stopped: %s", s.victim, successor.ExitReason(s.victim))
 	}
 	successor.Kill(s.victim)
@@ -42,7 +43,8 @@ func duplicateCoordinator(s *injection) {
 	s.victim = pick(s.random, s.named(view.Coordinator))
 	s.cluster.Signal(s.victim, syscall.SIGSTOP)
 	giveBack, err := s.network.MoveAddress(s.victim)
-	if s.must(err); s.stuck {
+	s.must(err)
+	if s.stuck {
 		return
 	}
 	s.say("%s is paused, and its address goes to another machine", s.victim)
@@ -78,7 +80,8 @@ func duplicateCoordinator(s *injection) {
 	for _, name := range upToDate {
 		s.powerOn(name, nil)
 	}
-	if s.restart(upToDate...); stopped {
+	s.restart(upToDate...)
+	if stopped {
 		s.restart(s.victim)
 	}
 }
@@ -111,7 +114,8 @@ func duplicateStation(s *injection) {
 	stopped := s.awaitSuperseded()
 	reconnect()
 	s.powerOn(upToDate, nil)
-	if s.restart(upToDate); stopped {
+	s.restart(upToDate)
+	if stopped {
 		s.restart(s.victim)
 	}
 }
@@ -123,7 +127,8 @@ func (s *injection) startDuplicate(flags map[string]string) (successor *cluster.
 		flags["--dir"] = folder
 		successor, err = s.cluster.Duplicate(s.victim, flags)
 	}
-	if s.must(err); err != nil {
+	s.must(err)
+	if err != nil {
 		return nil, func() {}
 	}
 	if s.require(s.await(s.ctx, func(ctx context.Context) error { return successor.Health(ctx, s.victim) })) {
@@ -143,7 +148,8 @@ func (s *injection) awaitSuperseded() bool {
 			return fmt.Errorf("the old %s still runs", s.victim)
 		}
 		reason := s.cluster.ExitReason(s.victim)
-		if s.say("the old %s stopped itself: %s", s.victim, reason); !s.cluster.Superseded(s.victim) {
+		s.say("the old %s stopped itself: %s", s.victim, reason)
+		if !s.cluster.Superseded(s.victim) {
 			s.violation(Crash, "%s stopped: %s", s.victim, reason)
 		}
 		return nil

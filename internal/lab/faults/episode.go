@@ -46,7 +46,8 @@ func (r *run) episode(ctx context.Context, faults []faultType) bool {
 	removedAt := time.Now()
 	recovered := !slices.ContainsFunc(injections, func(s *injection) bool { return s.stuck }) && r.awaitRecovery(ctx)
 	e.RecoveryMS = time.Since(removedAt).Milliseconds()
-	if r.measureCost(&e); recovered {
+	r.measureCost(&e)
+	if recovered {
 		r.logf("  recovered after %.1f s. Of %d answers, %d incomplete, %d gaps, the slowest after %d ms.",
 			float64(e.RecoveryMS)/1000, e.Answers, e.Incomplete, e.Gaps, e.SlowestMS)
 	}

@@ -111,7 +111,8 @@ func (s *injection) powerOff(names ...string) {
 // powerOn does not start the node.
 func (s *injection) powerOn(name string, damage drive.Damage) {
 	description, err := s.drives[name].PowerOn(s.random, damage)
-	if s.must(err); description != "" {
+	s.must(err)
+	if description != "" {
 		s.say("%s: %s", name, description)
 	}
 	s.must(s.network.Replug(name))

@@ -151,7 +151,8 @@ func (s *injection) ageingBackup() drive.Damage {
 func fillDisk(s *injection) {
 	s.drives[s.victim].SetMalfunction(drive.Malfunction{Full: true})
 	s.say("the disk of %s is full", s.victim)
-	if s.hold(); s.random.IntN(2) == 0 {
+	s.hold()
+	if s.random.IntN(2) == 0 {
 		s.kill(s.victim)
 		s.restart(s.victim)
 		s.hold()
@@ -162,7 +163,8 @@ func fillDisk(s *injection) {
 }
 
 func (s *injection) restartIfStopped() {
-	if sleep(s.ctx, 2*time.Second); !s.cluster.Running(s.victim) {
+	sleep(s.ctx, 2*time.Second)
+	if !s.cluster.Running(s.victim) {
 		s.say("%s stopped itself: %s", s.victim, s.cluster.ExitReason(s.victim))
 		s.restart(s.victim)
 	}
@@ -186,7 +188,8 @@ func slowSyncs(s *injection) {
 	takes := between(s.random, 50*time.Millisecond, 3*time.Second)
 	s.drives[s.victim].SetMalfunction(drive.Malfunction{SyncTime: takes})
 	s.say("each sync of %s takes %v", s.victim, takes)
-	if s.hold(); s.random.IntN(2) == 0 {
+	s.hold()
+	if s.random.IntN(2) == 0 {
 		s.reboot(nil)
 	}
 	s.drives[s.victim].SetMalfunction(drive.Malfunction{})

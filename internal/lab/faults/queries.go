@@ -218,9 +218,12 @@ func (t *workload) listen(c *client.Client, queries []*audit.Query, afterMS int6
 		}
 		if streams[a.Query] == nil {
 			err = fmt.Errorf("it was sent an answer of query %s", a.Query)
-		} else if streams[a.Query].Got(a); !more(&a) {
-			answers.Close()
-			return nil
+		} else {
+			streams[a.Query].Got(a)
+			if !more(&a) {
+				answers.Close()
+				return nil
+			}
 		}
 	}
 	for _, s := range streams {

@@ -64,7 +64,8 @@ func missDeletion(s *injection) {
 	lastMS := time.Now().Add(20 * time.Second).UnixMilli()
 	mover := s.recordAnswers(s.clients[current], []*audit.Query{deleted, s.standing[0].Query}, lastMS, func(*api.Answer) {})
 	answers, err := s.single[behind].Watch(s.clientContext, client.WatchOptions{Queries: []string{replaced.ID}, AfterMS: 1})
-	if s.must(err); s.stuck {
+	s.must(err)
+	if s.stuck {
 		return
 	}
 	defer answers.Close()

@@ -122,7 +122,8 @@ func (v *vehicles) recordAck(r client.Reading, outcome client.ReadingStatus) {
 	if at := v.givenUpMS.Load(); r.Time < at && r.Time+outcome.Age().Millis() > at-1000 && outcome.Age() > 0 {
 		outcome = client.Unknown // A lost log may have given it another age. It must still count at most once.
 	}
-	if v.record.Ack(r, outcome); outcome != client.Expired || r.Time < v.lostBeforeMS.Load() {
+	v.record.Ack(r, outcome)
+	if outcome != client.Expired || r.Time < v.lostBeforeMS.Load() {
 		return
 	}
 	if age := time.Since(time.UnixMilli(r.Time)); age < time.Duration(v.run.city.ResendHorizonS-1)*time.Second {

@@ -109,10 +109,12 @@ func (d *device) readAcks(in *bufio.Reader) {
 		case *packets.Puback:
 			d.mu.Lock()
 			sent, ok := d.unanswered[p.PacketID]
-			if delete(d.unanswered, p.PacketID); len(d.unanswered) == 0 {
+			delete(d.unanswered, p.PacketID)
+			if len(d.unanswered) == 0 {
 				_ = d.SetReadDeadline(time.Time{})
 			}
-			if d.mu.Unlock(); ok {
+			d.mu.Unlock()
+			if ok {
 				sent.settled(statusesOfAck(p, refusal, sent.readings))
 			}
 			refusal = nil

@@ -201,7 +201,8 @@ func (c *Cluster) CheckAnswers() {
 	result := c.Check(c.t.Context())
 	outcomes := c.sender.Totals().Outcomes
 	c.t.Logf("%+v; %d answers checked, %d undecided", outcomes, result.Checked, result.Undecided)
-	if Check(c.t, result.Err()); result.Checked <= result.Undecided || outcomes.Saved == 0 {
+	Check(c.t, result.Err())
+	if result.Checked <= result.Undecided || outcomes.Saved == 0 {
 		c.t.Error("too little was checked")
 	}
 }

@@ -94,7 +94,8 @@ func launch(t *testing.T, path, args string) *Program {
 	}()
 	t.Cleanup(func() {
 		p.Process.Signal(syscall.SIGTERM)
-		if <-p.Ended; t.Failed() {
+		<-p.Ended
+		if t.Failed() {
 			t.Logf("$ %s\n%s", args, &p.Errors)
 		}
 	})
@@ -104,7 +105,8 @@ func launch(t *testing.T, path, args string) *Program {
 // MustSucceed waits for a program that must succeed, and returns its standard output.
 func (p *Program) MustSucceed(t *testing.T) []byte {
 	t.Helper()
-	if <-p.Ended; !p.ProcessState.Success() {
+	<-p.Ended
+	if !p.ProcessState.Success() {
 		t.Fatalf("%v: %v", p.Args[1:], p.ProcessState)
 	}
 	return p.Out.Bytes()

@@ -44,7 +44,8 @@ func (rec *Recorder) Listen(t *testing.T, c *client.Client, afterMS int64, enoug
 		a, err := answers.Next()
 		Check(t, err)
 		if s := streams[a.Query]; s != nil {
-			if s.Got(a); enough(a) {
+			s.Got(a)
+			if enough(a) {
 				delete(streams, a.Query)
 			}
 		}

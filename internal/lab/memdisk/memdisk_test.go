@@ -65,10 +65,12 @@ func TestAFailedSyncLosesItsWritesForGood(t *testing.T) {
 	check(t, disk.WriteFile(d, "a", []byte("old")))
 	f := must(d.Open("a"))
 	must(f.WriteAt([]byte("new"), 0))
-	if d.FailSyncs(1); f.Sync() == nil || f.Sync() != nil || string(must(disk.ReadFile(d, "a"))) != "new" {
+	d.FailSyncs(1)
+	if f.Sync() == nil || f.Sync() != nil || string(must(disk.ReadFile(d, "a"))) != "new" {
 		t.Fatal("want one failure, and the write still readable")
 	}
-	if d.PowerLoss(); string(must(disk.ReadFile(d, "a"))) != "old" {
+	d.PowerLoss()
+	if string(must(disk.ReadFile(d, "a"))) != "old" {
 		t.Error("the write survived")
 	}
 }

@@ -162,7 +162,8 @@ func (w *World) Next(s State) iter.Seq2[string, State] {
 		for e := range s.epochs {
 			step := func(name string, change func(*State, *epoch)) {
 				next := s
-				if change(&next, &next.epochs[e]); more && next != s {
+				change(&next, &next.epochs[e])
+				if more && next != s {
 					more = yield(epochNames[e]+name, next)
 				}
 			}

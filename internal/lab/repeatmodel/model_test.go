@@ -101,7 +101,8 @@ func TestNoAnswerIsWrongBesideAnEpochInDoubt(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if t.Logf("%d states", total); !takenAgain || !confined {
+	t.Logf("%d states", total)
+	if !takenAgain || !confined {
 		t.Errorf("a lost reading is taken again: %v; one that is too old to be in doubt is taken: %v", takenAgain, confined)
 	}
 }

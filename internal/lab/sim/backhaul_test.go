@@ -301,7 +301,8 @@ func TestAfterACutLiveWindowsComeFirstAndTheBacklogFollows(t *testing.T) {
 func (b *backhaul) finish() {
 	b.link.Rate = wideLink
 	b.awaitRecovery()
-	if b.audit(); b.violated != "" {
+	b.audit()
+	if b.violated != "" {
 		b.t.Error(b.violated)
 	}
 }

@@ -229,7 +229,8 @@ func (s *socket) receive(messages ...[]byte) {
 			if err != nil {
 				panic(fmt.Errorf("from %s to %s: %w", s.peer, p.host.Name, err))
 			}
-			if p.record(s.peer, p.host.Name, m, bytes); p.alive() {
+			p.record(s.peer, p.host.Name, m, bytes)
+			if p.alive() {
 				p.logic.Receive(now, s.peer, m)
 			}
 		}

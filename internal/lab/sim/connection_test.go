@@ -24,12 +24,14 @@ func TestWhatWaitsForANarrowUplinkLeavesWhenThatWidens(t *testing.T) {
 	w.Host("b").Start(func(node.Env) node.Logic { return b })
 	w.Host("a").SetUplink(1000)
 	a.Send("b", &wire.Pair{Data: make([]byte, 30_000)})
-	if w.Run(s); b.got != 0 {
+	w.Run(s)
+	if b.got != 0 {
 		t.Fatal("it did not wait")
 	}
 	w.Host("a").SetUplink(0)
 	a.Send("b", &wire.Ping{})
-	if w.Run(s); b.got != 2 {
+	w.Run(s)
+	if b.got != 2 {
 		t.Errorf("%d of two messages have arrived", b.got)
 	}
 }

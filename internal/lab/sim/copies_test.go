@@ -128,7 +128,8 @@ func (c *copying) stallAndCopy(togetherFor time.Duration) (bringBack func()) {
 	heal := c.Impair(sim.Across(c.pair[0].Name, c.pair[1].Name), sim.Conditions{Cut: true})
 	c.Run(10 * s)
 	wake := c.pair[1].Supersede(func(error) {}) // It sleeps, so that only the copies meet.
-	if heal(); togetherFor == 0 {
+	heal()
+	if togetherFor == 0 {
 		c.takeCopies()
 	}
 	c.bootCopies()

@@ -409,7 +409,8 @@ func TestAMemberThatHasRestartedBesideADeadOneStopsForItsReplacement(t *testing.
 			c.Run(time.Minute)
 			c.lostData = m
 			c.startElsewhere(m)
-			if c.Run(2 * s); m.Superseded() > 0 {
+			c.Run(2 * s)
+			if m.Superseded() > 0 {
 				c.violation("the earlier process of %s still runs", m.Name)
 			}
 			comeBack()

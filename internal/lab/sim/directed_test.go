@@ -96,7 +96,8 @@ func (c *cluster) twoMembersMissTheFence() {
 	})
 	c.await(resumeLimit, func() bool { return reconnect != nil })
 	c.triggers = nil
-	if comeBack(); reconnect != nil {
+	comeBack()
+	if reconnect != nil {
 		c.Run(c.Between(8*s, 12*s))
 		reconnect()
 	}

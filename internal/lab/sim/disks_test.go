@@ -46,7 +46,8 @@ func badDisk(c *cluster, m *machine) func() {
 
 // stopped is told when a node has stopped itself.
 func (c *cluster) stopped(m *machine, err error) {
-	if c.logf("%s stops: %v", m.Name, err); !m.failing {
+	c.logf("%s stops: %v", m.Name, err)
+	if !m.failing {
 		c.violation("%s stops for no fault of its disk: %v", m.Name, err)
 	}
 }

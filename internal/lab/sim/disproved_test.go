@@ -19,7 +19,8 @@ func TestALateMergerShowsOldCopiesOfAnEpochThatWasResumed(t *testing.T) {
 		c.observeOnlyViews()
 		c.Run(100 * s)
 		oldCopiesBesideOneCutOffMerger(c)
-		if c.Run(100 * s); !c.reported("resumed an epoch") {
+		c.Run(100 * s)
+		if !c.reported("resumed an epoch") {
 			c.violation("no epoch was resumed")
 		}
 	})
@@ -43,7 +44,8 @@ func TestAnOperatorCanLiftTheMaskOfALateMerger(t *testing.T) {
 		}
 		c.Run(10 * s)
 		c.restartCoordinators()
-		if c.Run(20 * s); len(c.view.Masked()) > 0 {
+		c.Run(20 * s)
+		if len(c.view.Masked()) > 0 {
 			c.violation("%v are masked again", c.view.Masked())
 		}
 	}, nil)

@@ -42,7 +42,8 @@ func (c *cluster) darken(oneIn int) {
 		c.violation("groups %v have a survivor, and save nothing after %v", stalled(), takeoverLimit)
 	}
 	c.tally[fmt.Sprintf("seeds in which all survivors save within %2.0f s", ((c.Elapsed()-since)/(2*s)*2*s+2*s).Seconds())]++
-	if c.Run(c.Between(5*s, 40*s)); q.acked == nil {
+	c.Run(c.Between(5*s, 40*s))
+	if q.acked == nil {
 		c.violation("a query is not registered while %d stations are dark", len(dark))
 	}
 	for _, m := range dark {
@@ -55,7 +56,8 @@ func TestEveryGroupWithASurvivorRidesOutADistrictsOutage(t *testing.T) {
 	for name, oneIn := range map[string]int{"a third": 3, "a half": 2} {
 		t.Run(name, func(t *testing.T) {
 			checkSeeds(t, 24, func(c *cluster) {
-				if c.usePartialViewsWith(9); c.seed%2 == 0 {
+				c.usePartialViewsWith(9)
+				if c.seed%2 == 0 {
 					c.neighbourhood = 0
 				}
 				c.runScenario(func(c *cluster) { c.darken(oneIn) })

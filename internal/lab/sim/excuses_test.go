@@ -65,7 +65,8 @@ func (c *cluster) excuseEpochsInDoubt() {
 			if doubt.cause == "" || slices.Contains(c.excuses, doubt) {
 				continue
 			}
-			if c.allow(doubt); c.disksLost || len(c.lostMembers(&e)) >= epoch.Copies {
+			c.allow(doubt)
+			if c.disksLost || len(c.lostMembers(&e)) >= epoch.Copies {
 				c.excuseLostFrames(doubt)
 			}
 		}

@@ -107,7 +107,8 @@ func duplicate(c *cluster, _ *machine) func() {
 	}
 	c.announce("%s is paused, and another process is started in its name", m.Name)
 	wake := m.Supersede(func(err error) {
-		if c.logf("the old %s stops: %v", m.Name, err); !strings.Contains(err.Error(), "superseded") {
+		c.logf("the old %s stops: %v", m.Name, err)
+		if !strings.Contains(err.Error(), "superseded") {
 			c.violation("the old %s stops for another reason: %v", m.Name, err)
 		}
 	})

@@ -90,7 +90,8 @@ func (c *cluster) strikeWhenHealthy() {
 			c.inject(lossyDisk, m, c.Between(0, 6*s))
 		default:
 			c.announce("%s gets a new disk", m.Name)
-			if c.emptyDisks(m); c.Chance(0.3) {
+			c.emptyDisks(m)
+			if c.Chance(0.3) {
 				c.announce("%s starts with an old clock", m.Name)
 				m.Skew = -time.Hour
 				c.later(c.Between(s, 3*s), func() { m.Skew = 0 })

@@ -230,7 +230,8 @@ func (p *process) callNow(f func(node.Now)) {
 		return
 	}
 	now := node.Now{Wall: StartTime.Millis() + (p.now + p.host.Skew).Milliseconds(), Mono: p.now - p.born}
-	if p.readUnread(now); p.alive() {
+	p.readUnread(now)
+	if p.alive() {
 		f(now)
 	}
 	if p.alive() {

@@ -171,7 +171,8 @@ func (c *cluster) followUp(batch []reading.Reading) {
 		if asked || c.Second() > last+reading.Second(c.city.ResendHorizonS) {
 			return
 		}
-		if c.After(max(s, time.Duration(last-c.Second())*s), try); c.Millis() < c.times().SealTime(last) {
+		c.After(max(s, time.Duration(last-c.Second())*s), try)
+		if c.Millis() < c.times().SealTime(last) {
 			return
 		}
 		to := pick(c, c.all(view.Station)...)

@@ -49,7 +49,8 @@ func (c *cluster) storeGoesBack() {
 	c.Run(10 * s)
 	q := c.create(c.drawQuery(), 0)
 	c.inject(crash, c.leader(), s)
-	if c.Run(c.Between(5*s, 30*s)); q.acked != nil {
+	c.Run(c.Between(5*s, 30*s))
+	if q.acked != nil {
 		c.violation("%s is acknowledged by a store that has gone back", q.row.ID)
 	}
 	c.swapStore(own)
@@ -159,7 +160,8 @@ func TestNoAnswerIsWrongWhileAStoreStaysBehindEpochsThatItHadOpened(t *testing.T
 		}
 		c.announce("the store loses its newest commits")
 		own := c.swapStore(backup)
-		if c.Run(8 * s); c.Chance(0.5) {
+		c.Run(8 * s)
+		if c.Chance(0.5) {
 			c.powerOff(members[1:]...)()
 		}
 		c.Run(c.Between(0, 15*s))

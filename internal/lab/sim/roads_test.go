@@ -59,7 +59,8 @@ func (r *road) feed(station *machine, readings int, age time.Duration, told func
 	station.Do(func(now node.Now) {
 		station.station.Offer(now, batch, func(statuses []reading.Status) {
 			for i, status := range statuses {
-				if r.record.Ack(batch[i], status); told != nil {
+				r.record.Ack(batch[i], status)
+				if told != nil {
 					told(batch[i].Second(), status)
 				}
 			}
@@ -71,7 +72,8 @@ func (r *road) feed(station *machine, readings int, age time.Duration, told func
 func (r *road) expect(what string, after, span time.Duration, holds func(a *api.Answer) bool) {
 	r.Run(after)
 	for range span / s {
-		if r.Run(s); !holds(&r.query.last) {
+		r.Run(s)
+		if !holds(&r.query.last) {
 			r.violation("%s, and the answer is %+v", what, r.query.last)
 		}
 	}

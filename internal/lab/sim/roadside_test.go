@@ -169,7 +169,8 @@ func (c *cluster) hearOnce(until time.Duration) {
 func (c *cluster) demandSaved(m *machine, r reading.Reading) {
 	m.Do(func(now node.Now) {
 		m.station.Offer(now, []reading.Reading{r}, func(statuses []reading.Status) {
-			if c.takeLastAcks(m, []reading.Reading{r}, statuses); statuses[0].Plain() != reading.Saved {
+			c.takeLastAcks(m, []reading.Reading{r}, statuses)
+			if statuses[0].Plain() != reading.Saved {
 				c.violation("%s heard a reading of %s, which is %v in the end", m.Name, c.placeOf(r), statuses[0])
 			}
 		})

@@ -253,11 +253,13 @@ func TestADroppedWriterDoesNotTakeOneReadingForAnotherThatLooksAlike(t *testing.
 		c.Run(s)
 		heal()
 		restart()
-		if c.Run(s); status != reading.Saved {
+		c.Run(s)
+		if status != reading.Saved {
 			c.violation("the reading is %v", status)
 		}
 		for range 40 {
-			if c.Run(700 * ms); c.statusOf(kept) == reading.Late {
+			c.Run(700 * ms)
+			if c.statusOf(kept) == reading.Late {
 				c.violation("a reading was saved, and is now late; its twin, which was not counted, is %v", c.statusOf(lost))
 			}
 			if c.Elapsed() > 120*s && backup.Running() {

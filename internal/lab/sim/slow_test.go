@@ -48,7 +48,8 @@ func runSlow(seed uint64, moment time.Duration, slow func(*cluster, *machine)) (
 			m.Do(func(now node.Now) {
 				m.station.Offer(now, batch, func(statuses []reading.Status) {
 					for n, status := range statuses {
-						if c.record.Ack(batch[n], status); status != reading.Saved {
+						c.record.Ack(batch[n], status)
+						if status != reading.Saved {
 							run.unsaved++
 						}
 					}

@@ -35,7 +35,8 @@ type theft struct {
 func (c *theft) forge(change func(to string, m wire.Message)) {
 	earlier := c.Tap
 	c.Tap = func(from, to string, m wire.Message) {
-		if earlier(from, to, m); from == c.thief.Name {
+		earlier(from, to, m)
+		if from == c.thief.Name {
 			change(to, m)
 		}
 	}

@@ -71,7 +71,8 @@ func (c *cluster) lendersInTurmoil() {
 		return c.Impair(func(from, to string) bool { return from == m.Name && to == other.Name }, c.oneWay())
 	}
 	tornCommit := func(c *cluster, _ *machine) func() {
-		if c.announce("the next commit is torn"); c.term.Holds() {
+		c.announce("the next commit is torn")
+		if c.term.Holds() {
 			c.term.Tear(c.Random.IntN(4))
 		}
 		return func() {}

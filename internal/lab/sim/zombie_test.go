@@ -134,7 +134,8 @@ func TestAStationWhoseCopyBootedAndDiedWithoutCoordinatorsGoesOn(t *testing.T) {
 		start()
 		c.Run(20 * s)
 		c.start(m)
-		if c.Run(10 * s); m.Superseded() > 0 {
+		c.Run(10 * s)
+		if m.Superseded() > 0 {
 			c.violation("the original still runs beside a later process")
 		}
 		c.awaitSaving(10 * s)

@@ -19,7 +19,8 @@ func TestWaitsThatNeverEndCountAsTheLongest(t *testing.T) {
 	if err := json.Unmarshal(text, &back); err != nil || back != h.Summary() {
 		t.Errorf("read back as %+v, %v", back, err)
 	}
-	if h.AddEndless(1); h.Summary().P99 != Endless {
+	h.AddEndless(1)
+	if h.Summary().P99 != Endless {
 		t.Error("over 1% never ended, yet the 99th percentile did")
 	}
 }

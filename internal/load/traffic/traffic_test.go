@@ -21,7 +21,8 @@ func model(t testing.TB, stations, rate int, seed uint64) *Model {
 
 func within(t *testing.T, what string, got, low, high float64) {
 	t.Helper()
-	if t.Logf("%s: %.4g", what, got); got < low || got > high {
+	t.Logf("%s: %.4g", what, got)
+	if got < low || got > high {
 		t.Errorf("%s is %v, want %v to %v", what, got, low, high)
 	}
 }

@@ -115,7 +115,8 @@ func (b *Scheduler) crowdOf(key crowdKey) *task {
 func (b *Scheduler) prune(tasks []*task) []*task {
 	return slices.DeleteFunc(tasks, func(t *task) bool {
 		first := t.query()
-		if t.todo.Forget(b.oldestRetained); !t.crowd {
+		t.todo.Forget(b.oldestRetained)
+		if !t.crowd {
 			t.todo.Forget(first.Oldest())
 		}
 		for _, q := range slices.Backward(t.queries) {

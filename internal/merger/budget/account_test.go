@@ -16,7 +16,8 @@ func TestASlowDriftIsNotTakenForADoubling(t *testing.T) {
 		t.Errorf("it doubled at %d", a.grew)
 	}
 	a.needed *= 2
-	if a.noteGrowth(200); a.grew != 200 {
+	a.noteGrowth(200)
+	if a.grew != 200 {
 		t.Error("a real doubling went unnoticed")
 	}
 }
@@ -35,7 +36,8 @@ func TestOnlyTheSmallStepsOfSteadyQueriesMayTakeTheLastOfTheRoom(t *testing.T) {
 	} {
 		a := &c.account
 		a.held, a.reserved, a.usual.bytes, a.room = 1000, 1000, 1000, &room{floor: 2000}
-		if a.room.Store(2000); a.Reserve(c.more) != c.want {
+		a.room.Store(2000)
+		if a.Reserve(c.more) != c.want {
 			t.Errorf("%s: got room: %v", c.name, !c.want)
 		}
 	}

@@ -40,7 +40,8 @@ func (s *Scheduler) HandOver(older, newer *Account) Decision {
 // TakeBack undoes HandOver. The newer copy is nil if it has gone.
 func (s *Scheduler) TakeBack(older, newer *Account) {
 	older.handedOver, older.origin, older.opened = false, vouched, older.reviewed // it gets its place back as after a start
-	if s.SetRedundant(older, false); newer != nil {
+	s.SetRedundant(older, false)
+	if newer != nil {
 		s.SetRedundant(newer, true)
 	}
 }

@@ -157,7 +157,8 @@ func (l *Live) countAhead(s reading.Second, in *Increment) {
 		r.Took += stopwatches[chunk].Now() - began
 	}
 	parallel.ForChunked(l.config.Workers, len(in.Queries), func(chunk, i int) {
-		switch query.PrefetchAfter(in.Queries, i); {
+		query.PrefetchAfter(in.Queries, i)
+		switch {
 		case in.Results[i].Unusable:
 		case in.Grows(i):
 			growing[chunk] = append(growing[chunk], i)

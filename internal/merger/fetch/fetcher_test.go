@@ -106,7 +106,8 @@ func TestSecondsThatNobodyHasBlockNoOthersAndAreAskedForRarely(t *testing.T) {
 	}
 	m.run(time.Minute)
 	m.asked = nil
-	if m.run(time.Minute); len(m.asked) == 0 || len(m.asked) > 60 {
+	m.run(time.Minute)
+	if len(m.asked) == 0 || len(m.asked) > 60 {
 		t.Errorf("%d fetches in a minute", len(m.asked))
 	}
 }

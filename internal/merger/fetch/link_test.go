@@ -111,10 +111,12 @@ func TestALateFrameIsFetchedOnceItsGroupIsSilentUnlessItsStationSaysThatItWaits(
 			}
 		}
 		w.Blocked(w.now, &wire.Blocked{Group: 0})
-		if w.run(silence - time.Second); w.fetches > 0 {
+		w.run(silence - time.Second)
+		if w.fetches > 0 {
 			t.Errorf("%d frames that are a little late caused %d fetches", late, w.fetches)
 		}
-		if w.run(time.Millisecond); w.fetches != fetches || w.subscriptions > 0 {
+		w.run(time.Millisecond)
+		if w.fetches != fetches || w.subscriptions > 0 {
 			t.Errorf("%d late frames caused %d fetches and %d subscriptions", late, w.fetches, w.subscriptions)
 		}
 	}
@@ -141,7 +143,8 @@ func TestAFrameIsNotFetchedAcrossANarrowLinkWhileOthersOfItsSecondAreStillComing
 	if w.fetches > 0 {
 		t.Errorf("a frame at the back of the queue was fetched %d times", w.fetches)
 	}
-	if w.run(drainGap); w.fetches != 1 {
+	w.run(drainGap)
+	if w.fetches != 1 {
 		t.Errorf("once the queue had drained, the frame was fetched %d times", w.fetches)
 	}
 }
@@ -158,7 +161,8 @@ func TestFetchesFromASilentDistrictLeaveANarrowLinkToTheOtherGroups(t *testing.T
 	w.run(time.Second)
 	before := w.fetches
 	w.Ask(w.now, silent, Bulk, packedNeed{&need{second: 5}})
-	if w.run(time.Millisecond); before == 0 || w.fetches != before+1 {
+	w.run(time.Millisecond)
+	if before == 0 || w.fetches != before+1 {
 		t.Errorf("the silent groups have %d fetches, and one that delivers has %d", before, w.fetches-before)
 	}
 }

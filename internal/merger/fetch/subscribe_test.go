@@ -84,7 +84,8 @@ func TestADestinationThatThePlanDropsStaysSubscribedToUntilItsLastSecondsAreSeal
 	f.RenewSubscriptions(node.Now{})
 	f.FollowPlan(node.Now{}, []city.StationID{0})
 	for now := (node.Now{}); now.Mono < 3*grace; now.Mono += 100 * time.Millisecond {
-		if f.RenewSubscriptions(now); now.Mono < grace+2*time.Second && f.Subscriptions() != 2 {
+		f.RenewSubscriptions(now)
+		if now.Mono < grace+2*time.Second && f.Subscriptions() != 2 {
 			t.Fatalf("the subscription has ended after %v", now.Mono)
 		}
 	}

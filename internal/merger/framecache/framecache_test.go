@@ -27,7 +27,8 @@ func TestASparseFrameIsKeptSmallAndOnceAndComesBackWhole(t *testing.T) {
 	if len(kept) != 1 || !kept[0].Delivered || !bytes.Equal(kept[0].Encode(), given.Encoded) {
 		t.Errorf("%d frames are kept, or the frame has changed", len(kept))
 	}
-	if s.Forget(101); s.Size() != 0 {
+	s.Forget(101)
+	if s.Size() != 0 {
 		t.Errorf("an empty store takes %d bytes", s.Size())
 	}
 }

@@ -77,7 +77,8 @@ func (b *Book) Remove(q *query.State) {
 	if !b.members[q] {
 		return
 	}
-	if delete(b.members, q); b.homes == nil {
+	delete(b.members, q)
+	if b.homes == nil {
 		return
 	}
 	for home, needsAll := range q.Homes(b.territory) {

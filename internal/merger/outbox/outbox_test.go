@@ -65,7 +65,8 @@ func TestTheLastFiveMinutesCanBeReplayedNewestFirst(t *testing.T) {
 	if to > 700 || to < 600 {
 		t.Errorf("the batches after %d of 1000 were kept", to)
 	}
-	if o.Replay("g", &wire.ReplayRequest{Run: 8, To: 1000}); len(g.got[len(g.got)-1].(*wire.ReplayReply).Batches) > 0 {
+	o.Replay("g", &wire.ReplayRequest{Run: 8, To: 1000})
+	if len(g.got[len(g.got)-1].(*wire.ReplayReply).Batches) > 0 {
 		t.Error("another run's numbers were honoured")
 	}
 }

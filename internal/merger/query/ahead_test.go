@@ -43,7 +43,8 @@ func TestCountingAheadChangesNoAnswerWhateverTheSecondTurnsOutToHold(t *testing.
 			for i, q := range twins {
 				if ahead := q.ahead; q.Needs(s) {
 					q.Add(&q.Parts[0], s, final...)
-					if q.MarkComplete(&q.Parts[0], s, s+1); ahead != q.ahead {
+					q.MarkComplete(&q.Parts[0], s, s+1)
+					if ahead != q.ahead {
 						kept++
 					}
 				}

@@ -151,7 +151,8 @@ func (t *Table) Compile(env node.Env, workers int) {
 		return
 	}
 	rows := t.uncompiled
-	if t.inCompiled.moveOn(&t.inView); len(rows) == 0 {
+	t.inCompiled.moveOn(&t.inView)
+	if len(rows) == 0 {
 		t.loaded = true
 		t.counted.moveOn(&t.inCompiled)
 		return
@@ -161,7 +162,8 @@ func (t *Table) Compile(env node.Env, workers int) {
 	}
 	t.uncompiled, t.compiling = nil, len(rows)
 	compiled, room := make([]*State, len(rows)), new(atomic.Int64)
-	if room.Store(math.MaxInt64); !t.loaded && t.MemoryAtStart > 0 {
+	room.Store(math.MaxInt64)
+	if !t.loaded && t.MemoryAtStart > 0 {
 		room.Store(int64(limits.MostForDefinitions(t.MemoryAtStart)))
 	}
 	env.Background(func() {

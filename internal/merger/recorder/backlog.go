@@ -84,7 +84,8 @@ func (r *Recorder) reopenBacklog(firstBin reading.Second) {
 	}
 	if from := max(firstBin, b.first, r.View.Cluster.Recorded); from < b.from {
 		b.from, b.sweptTo = from, min(b.sweptTo, from)
-		if b.moveTo(from); b.waits.from >= from {
+		b.moveTo(from)
+		if b.waits.from >= from {
 			b.waits.from, b.end = 0, 0
 		}
 	}

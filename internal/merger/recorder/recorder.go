@@ -298,7 +298,8 @@ func (r *Recorder) finishJob(j *job) {
 	if !r.retired && j.check != nil {
 		anotherPart := r.passBacklog(j.check)
 		r.forgetDeparted(j.check)
-		if r.remakeMissing(j.check); anotherPart {
+		r.remakeMissing(j.check)
+		if anotherPart {
 			r.checkFrom = min(r.checkFrom, r.backlog.from)
 		}
 	}

@@ -267,7 +267,8 @@ func (r *Recorder) advanceRemake(now node.Now, m *remake) {
 	m.read, m.summing = nil, true
 	var bins []history.Bin
 	r.Env.Background(func() {
-		if m.sum(read, workers); last {
+		m.sum(read, workers)
+		if last {
 			bins = m.bins()
 		}
 	}, func(now node.Now) {

@@ -16,12 +16,14 @@ func TestAnyColumnIsReadAsItWasWrittenAndNeverFromPartOfIt(t *testing.T) {
 		b := Append(nil, values)
 		got := slices.Repeat([]uint32{7}, n)
 		r := Reader{Rest: b}
-		if r.Column(got); r.Err != nil || len(r.Rest) > 0 || !slices.Equal(got, values) {
+		r.Column(got)
+		if r.Err != nil || len(r.Rest) > 0 || !slices.Equal(got, values) {
 			t.Fatalf("got %v, %v", got, r)
 		}
 		for size := range b {
 			r := Reader{Rest: b[:size]}
-			if r.Column(got); r.Err == nil {
+			r.Column(got)
+			if r.Err == nil {
 				t.Fatalf("%d of %d bytes were accepted", size, len(b))
 			}
 		}
@@ -37,7 +39,8 @@ func TestAnyEvenColumnIsReadAsItWasWritten(t *testing.T) {
 		}
 		got := make([]byte, len(values))
 		r := Reader{Rest: AppendEven(nil, values)}
-		if r.Even(got); r.Err != nil || len(r.Rest) > 0 || !slices.Equal(got, values) {
+		r.Even(got)
+		if r.Err != nil || len(r.Rest) > 0 || !slices.Equal(got, values) {
 			t.Fatalf("got %v, %v", got, r)
 		}
 	})
@@ -62,7 +65,8 @@ func TestARankedColumnIsReadBackWhateverItsValuesSizes(t *testing.T) {
 			}
 		}
 		r, got := Reader{Rest: AppendRanked(nil, values)}, make([]uint32, len(values))
-		if r.Ranked(got); r.Err != nil || len(r.Rest) > 0 || !slices.Equal(got, values) {
+		r.Ranked(got)
+		if r.Err != nil || len(r.Rest) > 0 || !slices.Equal(got, values) {
 			t.Fatalf("%v is read as %v: %v", values, got, r.Err)
 		}
 	}
@@ -76,7 +80,8 @@ func TestDistinctValuesComeBackHoweverManyDiffer(t *testing.T) {
 		}
 		r, got := Reader{Rest: AppendDistinct(nil, values)}, make([]uint64, len(values))
 		size := len(r.Rest)
-		if ReadDistinct(&r, got); !slices.Equal(got, values) || r.Err != nil || len(r.Rest) > 0 || distinct <= 100 && size > 2*len(values) {
+		ReadDistinct(&r, got)
+		if !slices.Equal(got, values) || r.Err != nil || len(r.Rest) > 0 || distinct <= 100 && size > 2*len(values) {
 			t.Errorf("%d values that differ take %d bytes, and give %v", distinct, size, r.Err)
 		}
 	}

@@ -101,7 +101,8 @@ func (r *Reader) Ranked(values []uint32) {
 	if len(ranked) > maxRanks || len(ranked) > 0 && slices.Max(ranked) > RankedBits {
 		r.Fail()
 	}
-	if clear(values); len(ranked) == 0 || r.Err != nil {
+	clear(values)
+	if len(ranked) == 0 || r.Err != nil {
 		return
 	}
 	var shapes [16]shape

@@ -95,7 +95,8 @@ func TestACloseTakesTheNewestLogOnceTwoDisksHaveIt(t *testing.T) {
 	final := Link{110, Hash{1}}
 	for seat, link := range []Link{{110, Hash{2}}, final, final} {
 		evidence[seat].Attempt, evidence[seat].Final = e.Copy.Attempt, link
-		if e.Close(replies(&e, "lll", evidence...), false, 0); e.Closed != (seat == 2) {
+		e.Close(replies(&e, "lll", evidence...), false, 0)
+		if e.Closed != (seat == 2) {
 			t.Fatalf("after %d replies, closed is %v", seat+1, e.Closed)
 		}
 	}
@@ -189,7 +190,8 @@ func TestNoEpochIsResumedWithAMarkInTheNext(t *testing.T) {
 			}
 			e.Close(replies(&e, "lll", log), true, 125_000)
 		}
-		if step(); !e.Copy.Resumes {
+		step()
+		if !e.Copy.Resumes {
 			t.Fatalf("chose %+v", e.Copy)
 		}
 		e.End = end
@@ -211,7 +213,8 @@ func TestNoCloseRestsOnALogThatItsHoldersWereToldToReplace(t *testing.T) {
 		before := e
 		chosen.Attempt, chosen.Final, third.Position.Index = e.Copy.Attempt, Link{e.Copy.Last, Hash{1}}, index
 		e.Preserve(replies(&e, "--l", third))
-		if e.Close(replies(&e, "lll", chosen, chosen, third), true, 0); e.Closed != closes {
+		e.Close(replies(&e, "lll", chosen, chosen, third), true, 0)
+		if e.Closed != closes {
 			t.Fatalf("after a third log at %d, it is %+v", index, e)
 		}
 		if before.Copy.Attempt != chosen.Attempt {
@@ -221,7 +224,8 @@ func TestNoCloseRestsOnALogThatItsHoldersWereToldToReplace(t *testing.T) {
 			continue
 		}
 		e.Newest, chosen.Attempt = Holder{}, e.Copy.Attempt
-		if e.Close(replies(&e, "lll", chosen, chosen, third), true, 0); !e.Closed {
+		e.Close(replies(&e, "lll", chosen, chosen, third), true, 0)
+		if !e.Closed {
 			t.Errorf("though both still have the log, it is %+v", e)
 		}
 	}
@@ -264,10 +268,12 @@ func TestTwoStationsOfOneMachineNeverResumeAnEpoch(t *testing.T) {
 			}
 		}
 	}
-	if closeOnCopies(); !e.Fenced || e.Closed || !e.Copy.Resumes {
+	closeOnCopies()
+	if !e.Fenced || e.Closed || !e.Copy.Resumes {
 		t.Fatalf("it does not wait for the other machine: %+v", e)
 	}
-	if closeOnCopies(Reply{Report: Report{ID: e.ID, Evidence: &Evidence{}}}); !e.Closed || e.Record.Second != marked.Mark {
+	closeOnCopies(Reply{Report: Report{ID: e.ID, Evidence: &Evidence{}}})
+	if !e.Closed || e.Record.Second != marked.Mark {
 		t.Errorf("it is not closed once that is given up: %+v", e)
 	}
 }

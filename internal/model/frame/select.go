@@ -125,7 +125,8 @@ func SelectCompressed(dst, compressed []byte, cells []grid.CellRange, sections S
 			break
 		}
 		before := len(r.Rest)
-		if skipColumns(r, sh); section&sections == 0 || !wanted.advanceTo(cell) {
+		skipColumns(r, sh)
+		if section&sections == 0 || !wanted.advanceTo(cell) {
 			continue
 		}
 		dst = appendCompressedRow(dst, kept == 0, cell-previous, sh, slots)

@@ -28,7 +28,8 @@ func TestRefusedReadingsBoundObservedOnlyWhereTheyOutnumberTheSaved(t *testing.T
 		"a count that is withheld":     {Facts{Refusals: Refusals{Refused: 60}}, answer.Withheld, 3, 0},
 	} {
 		a := answer.Answer{Status: c.status}
-		if c.facts.Describe(&a, 60, c.count); a.Observed != c.want || a.Refused != c.facts.Refused {
+		c.facts.Describe(&a, 60, c.count)
+		if a.Observed != c.want || a.Refused != c.facts.Refused {
 			t.Errorf("%s: %+v", name, a)
 		}
 	}

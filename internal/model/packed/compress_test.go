@@ -218,7 +218,8 @@ func TestEveryDelayedRecordIsDecodedWithItsAge(t *testing.T) {
 			promised = append(promised, block.Batches...)
 		}
 		decoded, err := d.Append(nil, compressed, second, len(promised))
-		if count(difference, decoded, -1); err != nil || !bytes.Equal(decoded, promised) || len(difference) > 0 {
+		count(difference, decoded, -1)
+		if err != nil || !bytes.Equal(decoded, promised) || len(difference) > 0 {
 			t.Fatalf("%d records differ, in %d bytes for %d: %v", len(difference), len(decoded), len(promised), err)
 		}
 	}

@@ -183,7 +183,8 @@ func (c *coder) string(s *string) {
 // float reverses the bytes, which makes a round number short.
 func (c *coder) float(x *float64) {
 	n := bits.ReverseBytes64(math.Float64bits(*x))
-	if number(c, &n); c.reading {
+	number(c, &n)
+	if c.reading {
 		*x = math.Float64frombits(bits.ReverseBytes64(n))
 	}
 }

@@ -62,7 +62,8 @@ func TestAThinnedFeedIsEqualAndARepeatLosesNoInterval(t *testing.T) {
 		}
 	}
 	var m Meter
-	if m.Note(kept); m.Unequal() != nil || len(seconds) < 25 {
+	m.Note(kept)
+	if m.Unequal() != nil || len(seconds) < 25 {
 		t.Errorf("it keeps the trucks' readings of %d seconds in 30, and %v", len(seconds), m.Unequal())
 	}
 	if again := thinner.Keep(slices.Clone(all), noonMS); !slices.Equal(again, kept) {

@@ -185,7 +185,8 @@ func TestAFloodGetsItsRateAndEvenItsRefusalsAreSlow(t *testing.T) {
 		if serve(r, "/echo", "calm", "") != http.StatusOK || time.Since(start) != 5*time.Second {
 			t.Error("another token was held up")
 		}
-		if flood.Wait(); served.Load() < 100 || served.Load() > 135 || refused.Load() > 500 {
+		flood.Wait()
+		if served.Load() < 100 || served.Load() > 135 || refused.Load() > 500 {
 			t.Errorf("%d served and %d refused", served.Load(), refused.Load())
 		}
 	})

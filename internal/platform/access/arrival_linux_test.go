@@ -20,7 +20,8 @@ func TestARequestThatLayUnreadArrivedWhenItsBytesDid(t *testing.T) {
 		}
 		defer conn.Close()
 		before := time.Now()
-		if fmt.Fprint(conn, "DELETE / HTTP/1.1\r\nHost: gateway\r\n\r\n"); hangsUp {
+		fmt.Fprint(conn, "DELETE / HTTP/1.1\r\nHost: gateway\r\n\r\n")
+		if hangsUp {
 			conn.Close()
 		}
 		time.Sleep(100 * time.Millisecond)

@@ -22,10 +22,12 @@ func TestATokenThatExpiresLosesItsConnectionsWithoutWordFromTheCoordinators(t *t
 			t.Fatal(err)
 		}
 		p.Connect(conn)
-		if time.Sleep(time.Hour - time.Second); conn.closed.Load() || p.Admit(Read) != nil {
+		time.Sleep(time.Hour - time.Second)
+		if conn.closed.Load() || p.Admit(Read) != nil {
 			t.Error("it has ended early")
 		}
-		if time.Sleep(2 * time.Second); !conn.closed.Load() || p.Admit(Read) == nil {
+		time.Sleep(2 * time.Second)
+		if !conn.closed.Load() || p.Admit(Read) == nil {
 			t.Error("it has not ended")
 		}
 		restarted := NewKeyring(DigestOf("root"))

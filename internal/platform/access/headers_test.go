@@ -99,7 +99,8 @@ func TestUnfinishedHeadersAreLimitedInAllAndAShortOneIsSpared(t *testing.T) {
 			if held := int(open.Load()) * (len(long) - 4096); held > maxAnonymousBytes { // less what was read ahead
 				t.Errorf("%s: %d connections hold %d bytes", name, open.Load(), held)
 			}
-			if fmt.Fprint(honest, "\r\n"); statusAt(honest) != http.StatusOK {
+			fmt.Fprint(honest, "\r\n")
+			if statusAt(honest) != http.StatusOK {
 				t.Errorf("%s: the short request was not served", name)
 			}
 		})
@@ -123,7 +124,8 @@ func TestOnlySoManyRequestsWaitForTheirRefusals(t *testing.T) {
 					waiting.Add(-1)
 				}()
 			}
-			if synctest.Wait(); waiting.Load() != mostHeld {
+			synctest.Wait()
+			if waiting.Load() != mostHeld {
 				t.Errorf("with token %q, %d wait", token, waiting.Load())
 			}
 			time.Sleep(time.Minute)

@@ -19,7 +19,8 @@ func TestOneWrongClockAndOneDelayedHeartbeatDoNotMoveTheLeadersTime(t *testing.T
 		{map[time.Duration]int64{2000 * ms: -2600, 4000 * ms: 0, 4100 * ms: -3000}, 0},
 		{map[time.Duration]int64{5000 * ms: -3000, 5500 * ms: 0, 6000 * ms: -3000}, -3000},
 	} {
-		if c.Update(maps.All(step.offsets)); c.Millis(node.Now{}) != step.want {
+		c.Update(maps.All(step.offsets))
+		if c.Millis(node.Now{}) != step.want {
 			t.Errorf("after %v the offset is %d", step.offsets, c.Millis(node.Now{}))
 		}
 	}

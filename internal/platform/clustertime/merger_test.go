@@ -119,7 +119,8 @@ func TestAMergerStartsWithoutAFrameOnlyIfTheGraceIsLongAndAllClocksAgree(t *test
 		known            bool
 	}{{30_000, 0, 0, true}, {500, 0, 0, false}, {30_000, 9000, 0, false}, {30_000, 9000, 9000, false}} {
 		m := Merger{Schedule: schedule.New(c.graceMS, 60, 3600)}
-		if m.Told(now, now.Wall+c.stations, now.Wall+c.centre); m.Known() != c.known {
+		m.Told(now, now.Wall+c.stations, now.Wall+c.centre)
+		if m.Known() != c.known {
 			t.Errorf("%+v: known is %v", c, m.Known())
 		}
 	}

@@ -123,7 +123,8 @@ func (m *Mesh) Accept() {
 		go func() {
 			leave := m.unauthenticated.Add(socket)
 			c, err := m.greet(socket, false)
-			if leave(); err != nil {
+			leave()
+			if err != nil {
 				m.Refused.Add(1)
 				m.log.Debug("refused a connection", "from", socket.RemoteAddr(), "error", err)
 				return

@@ -113,7 +113,8 @@ func TestASupersededProcessCannotTakeItsSuccessorsMessages(t *testing.T) {
 	old.Send("a", a.address, &wire.SubscribeAnswers{})
 	<-old.lost
 	a.Send("b", "", &wire.SubscribeAnswers{})
-	if <-successor.messages; len(a.messages)+len(old.messages) > 0 {
+	<-successor.messages
+	if len(a.messages)+len(old.messages) > 0 {
 		t.Fatal("the superseded process still talks")
 	}
 }

@@ -89,7 +89,8 @@ func (r *reader) run() {
 		r.arrivals = r.arrivals[:0]
 		for _, c := range broken {
 			c.socket.Close()
-			if c.peer.drop(c); c.ownsReader {
+			c.peer.drop(c)
+			if c.ownsReader {
 				r.sockets.Close()
 			}
 		}
@@ -109,7 +110,8 @@ func (r *reader) read(c *conn) error {
 		} else {
 			n, err = r.readRest(c)
 		}
-		if r.mesh.Received.Add(uint64(n)); err == errDrained {
+		r.mesh.Received.Add(uint64(n))
+		if err == errDrained {
 			return nil
 		} else if err != nil {
 			return err

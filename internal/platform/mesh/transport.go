@@ -78,7 +78,8 @@ func (t *transport) flush() error {
 			return nil
 		}
 		n, err := t.socket.Write(b)
-		if t.sent.Add(uint64(n)); err != nil {
+		t.sent.Add(uint64(n))
+		if err != nil {
 			return err
 		}
 	}

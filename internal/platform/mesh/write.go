@@ -64,7 +64,8 @@ func (p *peer) takeQueue() (*conn, *bytes.Buffer) {
 }
 
 func release(b *bytes.Buffer) {
-	if b.Reset(); b.Cap() <= maxKeptBuffer {
+	b.Reset()
+	if b.Cap() <= maxKeptBuffer {
 		buffers.Put(b)
 	}
 }

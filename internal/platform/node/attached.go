@@ -194,7 +194,8 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 		err = a.applyHolder(now, *m.Holder)
 	}
 	if m.Piece != nil {
-		if a.staged.add(&a.view, m.Piece); err == nil && !a.started {
+		a.staged.add(&a.view, m.Piece)
+		if err == nil && !a.started {
 			err = a.staged.checkFit(a.Memory)
 		}
 	}

@@ -55,10 +55,12 @@ func (r *harness) update(from string, since, revision int64) {
 func TestHeartbeatsFollowTheLeaderAndSkipASilentOne(t *testing.T) {
 	r := newHarness(t, "")
 	r.attached.Receive(r.now, "a", &wire.ViewUpdate{Leader: "c"})
-	if r.runFor(time.Second); r.sentTo != "c" {
+	r.runFor(time.Second)
+	if r.sentTo != "c" {
 		t.Fatalf("sent a heartbeat to %s after being sent to c", r.sentTo)
 	}
-	if r.runFor(limits.CoordinatorTimeout); r.sentTo != "a" {
+	r.runFor(limits.CoordinatorTimeout)
+	if r.sentTo != "a" {
 		t.Fatalf("sent a heartbeat to %s after c fell silent", r.sentTo)
 	}
 }
@@ -88,20 +90,23 @@ func TestARoleRunsOnlyWhileItsProcessHoldsTheName(t *testing.T) {
 
 func TestANodeStopsRatherThanJoinAnotherCluster(t *testing.T) {
 	r := newHarness(t, "theirs")
-	if r.update("a", 0, 5); r.failure == nil || len(r.seen) > 0 {
+	r.update("a", 0, 5)
+	if r.failure == nil || len(r.seen) > 0 {
 		t.Fatalf("the role saw %v, and the failure is %v", r.seen, r.failure)
 	}
 }
 
 func TestARoleStartsOnlyUnderALeaderAndThenGoesOnWithoutOne(t *testing.T) {
 	r := newHarness(t, "ours")
-	if r.runFor(time.Hour); r.attached.Started() || r.advances > 0 {
+	r.runFor(time.Hour)
+	if r.attached.Started() || r.advances > 0 {
 		t.Fatal("it has started")
 	}
 	r.update("a", 0, 5)
 	r.runFor(time.Hour)
 	before := r.advances
-	if r.runFor(time.Second); r.advances == before || r.failure != nil {
+	r.runFor(time.Second)
+	if r.advances == before || r.failure != nil {
 		t.Fatalf("it has stopped: %v", r.failure)
 	}
 }
@@ -110,11 +115,13 @@ func TestANodeFollowsALeaderThatWasAddedAfterItsStart(t *testing.T) {
 	r := newHarness(t, "")
 	r.attached.Receive(r.now, "stranger", &wire.ViewUpdate{Leader: "x", Coordinators: map[string]string{"x": "x:1"}})
 	r.attached.Receive(r.now, "a", &wire.ViewUpdate{Leader: "e", Coordinators: map[string]string{"a": "a:1", "d": "d:1", "e": "e:1"}})
-	if r.runFor(time.Second); r.sentTo != "e" {
+	r.runFor(time.Second)
+	if r.sentTo != "e" {
 		t.Fatalf("sent a heartbeat to %s after being sent to e", r.sentTo)
 	}
 	r.update("x", 0, 4)
-	if r.update("e", 0, 5); len(r.seen) != 1 || r.seen[0] != 5 {
+	r.update("e", 0, 5)
+	if len(r.seen) != 1 || r.seen[0] != 5 {
 		t.Fatalf("the role saw revisions %v", r.seen)
 	}
 }

@@ -33,7 +33,8 @@ func (a *Attached) KeepWitnessIn(folder disk.Folder) {
 	a.witness.folder = folder
 	var seen wire.Seen
 	stored, _ := disk.ReadFile(folder, WitnessFile)
-	if fmt.Sscanf(string(stored), "%d %x", &seen.Revision, &seen.Author); bytes.Equal(stored, witnessText(a.cluster, seen)) {
+	fmt.Sscanf(string(stored), "%d %x", &seen.Revision, &seen.Author)
+	if bytes.Equal(stored, witnessText(a.cluster, seen)) {
 		a.witness.seen, a.witness.kept = seen, seen
 	}
 }

@@ -27,7 +27,8 @@ func TestOnlyAnUrgentSocketEndsANapEarly(t *testing.T) {
 	began := time.Now()
 	s.Nap(nap)
 	go whenParked(s, func() { must(farPlain.Write([]byte("x"))) })
-	if await(t, s, "plain"); time.Since(began) < nap {
+	await(t, s, "plain")
+	if time.Since(began) < nap {
 		t.Error("it was woken")
 	}
 	must(plain.Read(make([]byte, 1)))

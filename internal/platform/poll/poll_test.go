@@ -50,7 +50,8 @@ func TestASocketIsReadyUntilAllIsReadAndAtItsEnd(t *testing.T) {
 	connect(t, s, "silent")
 	go far.Write([]byte("xy"))
 	for _, want := range []byte("xy") {
-		if await(t, s, "a"); must(near.Read(b)) != 1 || b[0] != want {
+		await(t, s, "a")
+		if must(near.Read(b)) != 1 || b[0] != want {
 			t.Fatalf("read %q", b)
 		}
 	}
@@ -62,7 +63,8 @@ func TestASocketIsReadyUntilAllIsReadAndAtItsEnd(t *testing.T) {
 	if _, err := near.Read(b); err != io.EOF {
 		t.Error(err)
 	}
-	if near.Close(); len(s.Ready()) > 0 {
+	near.Close()
+	if len(s.Ready()) > 0 {
 		t.Error("it is still in the set")
 	}
 }
@@ -72,11 +74,13 @@ func TestASocketThatWasRemovedKeepsItsBytes(t *testing.T) {
 	near, far := connect(t, s, "a")
 	must(far.Write([]byte("x")))
 	await(t, s, "a")
-	if s.Remove(near); len(s.Ready()) > 0 {
+	s.Remove(near)
+	if len(s.Ready()) > 0 {
 		t.Error("it is still in the set")
 	}
 	go s.Add(near, "b")
-	if await(t, s, "b"); must(near.Read(make([]byte, 9))) != 1 {
+	await(t, s, "b")
+	if must(near.Read(make([]byte, 9))) != 1 {
 		t.Error("the byte is gone")
 	}
 }
@@ -88,7 +92,8 @@ func TestAWaitEndsAtTheLastTimeThatWasSetAndWithTheSet(t *testing.T) {
 	s.Nap(time.Hour)
 	began := time.Now()
 	go s.WakeAfter(10 * time.Millisecond)
-	if await(t, s); time.Since(began) < 10*time.Millisecond {
+	await(t, s)
+	if time.Since(began) < 10*time.Millisecond {
 		t.Error("it was early")
 	}
 	go s.Close()
@@ -109,7 +114,8 @@ func TestAWriteWaitsForRoomUntilTheSocketIsShutDown(t *testing.T) {
 		}
 		failure <- err
 	}()
-	if must(io.ReadFull(far, got)); !bytes.Equal(got, sent) {
+	must(io.ReadFull(far, got))
+	if !bytes.Equal(got, sent) {
 		t.Error("other bytes arrived")
 	}
 	near.Shutdown()

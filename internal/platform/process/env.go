@@ -33,7 +33,8 @@ func (p *Process) do(f func(node.Now), yield bool) {
 	}
 	sharpenTimers()
 	now := p.now()
-	if f(now); !p.failed.Load() {
+	f(now)
+	if !p.failed.Load() {
 		p.advance(p.now())
 	}
 	p.meter.threads.locked += time.Since(p.startedAt) - now.Mono

@@ -81,7 +81,8 @@ func (p *Process) warnWhileWaiting(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if p.Do(func(node.Now) { waiting = !p.attached.Started() }); waiting {
+		p.Do(func(node.Now) { waiting = !p.attached.Started() })
+		if waiting {
 			p.Log.Warn(errNotStarted.Error())
 		}
 	}

@@ -80,7 +80,8 @@ func TestWaitingCallsRunBeforeTimeoutsAreChecked(t *testing.T) {
 			runtime.Gosched()
 		}
 	})
-	if callers.Wait(); logic.count != 1 {
+	callers.Wait()
+	if logic.count != 1 {
 		t.Fatalf("the logic advanced %d times", logic.count)
 	}
 }

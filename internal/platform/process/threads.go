@@ -59,7 +59,8 @@ func (p *Process) adjustThreads(now node.Now) {
 		return
 	}
 	before := max(t.count, 1)
-	if t.endPeriod(now, CPUTime(), coresAllowed); t.count != before {
+	t.endPeriod(now, CPUTime(), coresAllowed)
+	if t.count != before {
 		runtime.GOMAXPROCS(t.count)
 		p.oneThread.Store(t.count == 1)
 		p.meter.coresExpiry = 0

@@ -106,7 +106,8 @@ func TestARunningNodeTakesUpARenewedCertificateButNoOtherNodes(t *testing.T) {
 		t.Errorf("after a renewal it shows the expiry %v, and states %v; before it was %v", renewed, id.Expiry(), first)
 	}
 	for _, files := range [][2]string{{caller.Key, id.Key}, {caller.Cert, id.Cert}} { // half written, and then another node's
-		if must(t, copyFile(files[0], files[1])); !shown().Equal(renewed) {
+		must(t, copyFile(files[0], files[1]))
+		if !shown().Equal(renewed) {
 			t.Errorf("with %s it no longer shows its last good certificate", files[0])
 		}
 	}

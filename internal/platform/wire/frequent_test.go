@@ -53,7 +53,8 @@ func TestEveryFieldOfAFrequentMessageArrives(t *testing.T) {
 				}
 			}
 			got, err := Decode(b)
-			if clear(b); err != nil || !reflect.DeepEqual(got, m) {
+			clear(b)
+			if err != nil || !reflect.DeepEqual(got, m) {
 				t.Fatalf("%T %+v became %+v, %v", m, m, got, err)
 			}
 		}

@@ -30,7 +30,8 @@ func TestSelectingReadsNothingInThePageAfterAList(t *testing.T) {
 				speeds, attributes := unsafe.Slice((*reading.Speed)(&columns[0][0]), n), unsafe.Slice((*reading.Attributes)(&columns[3][0]), n)
 				s.AddMatching(Everywhere, &frame.Share{Speeds: speeds, X: columns[1], Y: columns[2], Attributes: attributes}, 0, n, &reading.Filter{Classes: 1}, nil, nil)
 				s.prepare()
-				if run(&s); s.taken != n {
+				run(&s)
+				if s.taken != n {
 					t.Fatalf("implementation %d took %d of %d", implementation, s.taken, n)
 				}
 			}
@@ -84,7 +85,8 @@ func TestEveryImplementationMatchesHeadingsAndClassesAsTheFilterAndTheCourseDo(t
 			var s Selection
 			s.AddMatching(clip, &frame.Share{Speeds: speeds, X: x, Y: y, Attributes: attributes}, 0, len(speeds), &f, course, follows)
 			s.prepare()
-			if run(&s); !slices.Equal(s.buffer[:s.moving], want) {
+			run(&s)
+			if !slices.Equal(s.buffer[:s.moving], want) {
 				t.Fatalf("round %d: implementation %d selected %v, not %v", round, implementation, s.buffer[:s.moving], want)
 			}
 		}

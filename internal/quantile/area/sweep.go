@@ -34,7 +34,8 @@ func NewCover(g *grid.Grid, a Area) *Cover {
 		grid: g, scaleBits: s.scaleBits, bounds: s.bounds,
 		spans: copyOf(s.spans), inner: copyOf(s.inner), border: copyOf(s.border), starts: copyOf(s.starts), terms: copyOf(s.terms),
 	}
-	if c.findCrowdedCells(); c.crowded == nil && len(a) <= fewParts && !slices.ContainsFunc(a, func(part [][]grid.Point) bool { return len(part) != 1 }) {
+	c.findCrowdedCells()
+	if c.crowded == nil && len(a) <= fewParts && !slices.ContainsFunc(a, func(part [][]grid.Point) bool { return len(part) != 1 }) {
 		c.edges, c.area = nil, a
 	} else {
 		c.edges = copyOf(s.edges)

@@ -164,7 +164,8 @@ func (p *Packer) pack(plain, delayed []byte, form view.Form, errorBudget float64
 	}
 	e.Number(&e.header, uint64(len(batches)))
 	for i := range batches {
-		if e.part(p, &batches[i], form, errorBudget); p.gaveUp {
+		e.part(p, &batches[i], form, errorBudget)
+		if p.gaveUp {
 			return nil
 		}
 	}
@@ -269,7 +270,8 @@ func (b *batch) reduce(p *Packer, form view.Form, errorBudget float64) (Kind, fu
 	if least := minCompactBits * b.readings(); guess < least && panesBits() < least {
 		return Sketched, asPanes
 	}
-	if faces(); b.box.Expired() {
+	faces()
+	if b.box.Expired() {
 		return Exact, nil
 	}
 	if compactBits := bitsOf(asFaces); guess < compactBits && panesBits() < compactBits {

@@ -75,7 +75,8 @@ func (e *encoder) sketched(b *batch, panes []sketch.Pane, withSummaries bool) {
 		return
 	}
 	for _, s := range b.shares {
-		if e.Number(&e.count, uint64(len(s.Speeds))); len(s.Speeds) > 0 {
+		e.Number(&e.count, uint64(len(s.Speeds)))
+		if len(s.Speeds) > 0 {
 			e.Number(&e.panes.median, uint64(s.Speeds[(len(s.Speeds)-1)/2]))
 		}
 	}
@@ -167,7 +168,8 @@ func (d *decoder) pane() sketch.Pane {
 func (e *encoder) cohorts(all *reading.Cohorts) {
 	models := &e.panes.moments
 	for _, m := range all {
-		if e.Number(&models[0], m.Count); m.Count > 0 {
+		e.Number(&models[0], m.Count)
+		if m.Count > 0 {
 			e.Number(&models[1], m.Sum)
 			e.Number(&models[2], m.Squares-m.LeastSquares())
 		}
@@ -189,7 +191,8 @@ func (d *decoder) cohorts(all *reading.Cohorts) {
 // entries encodes each entry's gap and weight. Rounding has left all weights but the first and the last a whole number of units.
 func (e *encoder) entries(entries []sketch.Entry, slack uint64) {
 	m := &e.panes
-	if e.Number(&m.entries, uint64(len(entries))); len(entries) == 0 {
+	e.Number(&m.entries, uint64(len(entries)))
+	if len(entries) == 0 {
 		return
 	}
 	e.Number(&m.slack, slack)

@@ -196,7 +196,8 @@ func TestMergeSorts(t *testing.T) {
 		want := append(slices.Sorted(slices.Values(slices.Concat(a, b))), make([]reading.Speed, 40)...)
 		for _, merge := range merges {
 			got := make([]reading.Speed, len(want))
-			if merge(got[:len(a)+len(b)], a, b); !slices.Equal(got, want) {
+			merge(got[:len(a)+len(b)], a, b)
+			if !slices.Equal(got, want) {
 				t.Fatalf("got %v", got)
 			}
 		}

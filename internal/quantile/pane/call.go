@@ -130,7 +130,8 @@ func prefetchQueries(subjects []subject) {
 	}
 	for _, s := range subjects {
 		q := s[0].query
-		if q.Cover.Prefetch(); q.course != nil {
+		q.Cover.Prefetch()
+		if q.course != nil {
 			prefetch.Start(q.course.Bends())
 		}
 	}

@@ -44,7 +44,8 @@ func TestACohortsMomentsAreThoseOfItsVehiclesAlone(t *testing.T) {
 		}
 		for _, p := range []sketch.Pane{amongMany, queries[i].Pane(nil, shares)} {
 			var got reading.Cohorts
-			if got.AddEncoded(p.Cohorts()); got != want[i] {
+			got.AddEncoded(p.Cohorts())
+			if got != want[i] {
 				t.Fatalf("query %d has %v, and not %v", i, got, want[i])
 			}
 		}

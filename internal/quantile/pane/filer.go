@@ -267,7 +267,8 @@ func (f *filer) encode(q *Query, slots []slot, s *slotting, before reading.Secon
 		f.encoded = f.encoded.AppendReadings(age, f.builder, sketch.Readings{Moving: f.moving[:moving], Stopped: len(readings) - moving, Unjudged: unjudged, Cohorts: cohorts}, filedShare*q.Epsilon, q.Filter.Weight)
 		start = slot.count
 	}
-	if clear(slots); len(f.encoded) == 0 {
+	clear(slots)
+	if len(f.encoded) == 0 {
 		return nil
 	}
 	return slices.Clip(slices.Clone(f.encoded))
@@ -340,7 +341,8 @@ func (b *Builder) File(tasks []*Task, delayed []Delayed, filingOf func(i int) Fi
 			if youngest > SettleAge {
 				from, load = old, loadOld
 			}
-			if load(); from != previous {
+			load()
+			if from != previous {
 				previous, w.now = from, 0 // No query is charged for the loading.
 			}
 			t.GivenUp = !limits.begin(w, t)

@@ -128,7 +128,8 @@ func (c *call) noteOmissions(tasks []*Task, bySector bool) {
 		}
 	}
 	c.omitted = extended(c.omitted[:0], len(c.shares))
-	if clear(c.omitted); needed == 0 {
+	clear(c.omitted)
+	if needed == 0 {
 		return
 	}
 	parallel.ForChunked(c.workers, len(c.shares), func(_, i int) {

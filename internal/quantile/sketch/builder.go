@@ -94,7 +94,8 @@ func (b *Builder) AddPane(p Pane) {
 // Pane returns the pane of all that was added, and empties the builder. If the panes
 // that were added are within epsilon, so is the result.
 func (b *Builder) Pane(epsilon float64) Pane {
-	if b.count(epsilon); b.sum.Count == 0 {
+	b.count(epsilon)
+	if b.sum.Count == 0 {
 		return Pane{}
 	}
 	return b.finish(epsilon, false)
@@ -117,7 +118,8 @@ func (b *Builder) finish(epsilon float64, timesSpeed bool) Pane {
 func (b *Builder) PaneByDistance(epsilon float64) Pane {
 	stopped := b.stopped // left out, so that the least speed is usually that of a moving reading
 	b.stopped = 0
-	if b.count(0); b.sum.Count+stopped == 0 {
+	b.count(0)
+	if b.sum.Count+stopped == 0 {
 		return Pane{}
 	}
 	first, last := b.sum.least, b.sum.greatest

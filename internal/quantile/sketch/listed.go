@@ -124,7 +124,8 @@ func (b *Builder) List(most int, weight reading.Weight) (Pane, bool) {
 		}
 		l.moving = b.listed
 	}
-	if b.forgetLists(); l.count == 0 {
+	b.forgetLists()
+	if l.count == 0 {
 		return Pane{}, true
 	}
 	return l.encode(), true

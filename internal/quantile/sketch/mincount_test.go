@@ -15,7 +15,8 @@ func TestUnderMinCountOneReadingLooksLikeNone(t *testing.T) {
 	q.RaiseToFloor(30)
 	w.Answer(q, &none)
 	w.AddEntries([]int32{1730}, []int64{1}, 0, Totals{Count: 1, Weight: 1, Sum: 1730}, reading.Unjudged{}, nil)
-	if w.Answer(q, &one); none.Status != one.Status {
+	w.Answer(q, &one)
+	if none.Status != one.Status {
 		t.Errorf("no reading gives status %v, and one gives %v", none.Status, one.Status)
 	}
 }

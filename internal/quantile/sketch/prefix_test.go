@@ -31,7 +31,8 @@ func TestUnjudgedReadingsGoWhereverTheirPaneDoesAndChangeNoFigure(t *testing.T) 
 		w.Add(listed)
 		w.Add(p)
 		w.Add(Pane{}.With(some, nil))
-		if w.Subtract(p); w.prefixes.Unjudged != some || w.Totals() != listed.Totals() || w.Quantile(0.3).Speed != 900 {
+		w.Subtract(p)
+		if w.prefixes.Unjudged != some || w.Totals() != listed.Totals() || w.Quantile(0.3).Speed != 900 {
 			t.Errorf("after %q the window is %+v", p, w)
 		}
 	}
@@ -65,7 +66,8 @@ func TestCohortsGoWhereverTheirPaneDoes(t *testing.T) {
 	var w Window
 	w.Add(other)
 	w.Add(one)
-	if w.Subtract(other); w.prefixes.Cohorts != ofOne {
+	w.Subtract(other)
+	if w.prefixes.Cohorts != ofOne {
 		t.Errorf("the window is left with %v", w.prefixes.Cohorts)
 	}
 }

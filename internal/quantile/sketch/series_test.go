@@ -34,7 +34,8 @@ func TestASeriesReturnsTheLastPaneSetForEachSecond(t *testing.T) {
 				}
 			},
 		})
-		if r.Forget(start + 1000); len(r.chunks) != 0 || r.panes != 0 || r.bytes != 0 {
+		r.Forget(start + 1000)
+		if len(r.chunks) != 0 || r.panes != 0 || r.bytes != 0 {
 			t.Fatalf("an empty series has the totals %+v", r)
 		}
 	})

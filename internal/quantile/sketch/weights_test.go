@@ -150,7 +150,8 @@ func TestAWindowOfListedPanesIsExactAsAListAndAsATable(t *testing.T) {
 			"": func(t *rapid.T) {
 				var got, want answer.Answer
 				listed.Answer(spec, &got)
-				if counted.Answer(spec, &want); !reflect.DeepEqual(got, want) {
+				counted.Answer(spec, &want)
+				if !reflect.DeepEqual(got, want) {
 					t.Fatalf("got %+v, want %+v", got, want)
 				}
 			},

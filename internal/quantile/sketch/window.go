@@ -110,7 +110,8 @@ func (w *Window) Subtract(p Pane) {
 	if l, size := parseListing(p.bytes()); size > 0 {
 		wasQuiet := w.totals.Count <= shortList/2
 		w.totals.subtract(l.totals())
-		if w.applyListed(&l, math.MaxUint64); wasQuiet && w.unlisted == 0 && w.isTable() {
+		w.applyListed(&l, math.MaxUint64)
+		if wasQuiet && w.unlisted == 0 && w.isTable() {
 			*w = Window{totals: w.totals, prefixes: w.prefixes, byDistance: l.byDistance, list: slices.Concat(w.small.list(l), w.medium.list(l), w.large.list(l))}
 		}
 	} else if p.Size() > 0 {

@@ -113,7 +113,8 @@ func TestABusyNeighbourThatDelaysTimersShedsNothing(t *testing.T) {
 		s.NoteDelay(s.now, 60*time.Millisecond)
 		s.NoteOffered(5000, 0)
 		s.now.Mono += 500 * time.Millisecond
-		if s.EndRound(s.now); s.Shedding(s.now) > 0 {
+		s.EndRound(s.now)
+		if s.Shedding(s.now) > 0 {
 			t.Fatalf("it sheds in round %d", round)
 		}
 	}
@@ -171,7 +172,8 @@ func TestALimitThatStallsCausedDuringASurgeSoonEnds(t *testing.T) {
 		for range stalls {
 			s.NoteOffered(50_000, 0)
 			s.now.Mono += 500 * time.Millisecond
-			if s.NoteDelay(s.now, time.Second); s.Shedding(s.now) == 0 {
+			s.NoteDelay(s.now, time.Second)
+			if s.Shedding(s.now) == 0 {
 				t.Fatal("the surge was not limited")
 			}
 			s.EndRound(s.now)
@@ -251,15 +253,18 @@ func TestDecodingIsLimitedOnlyWhileSheddingIsNotEnough(t *testing.T) {
 	t.Parallel()
 	s := &server{capacity: 10_000}
 	s.offer(7000, 10)
-	if s.offer(11_000, 20); s.DecodingLimit() != 0 {
+	s.offer(11_000, 20)
+	if s.DecodingLimit() != 0 {
 		t.Errorf("in a mild overload it decodes only %.0f readings a second", s.DecodingLimit())
 	}
 	s.queued = 20_000
-	if s.offer(100_000, 2); s.DecodingLimit() == 0 {
+	s.offer(100_000, 2)
+	if s.DecodingLimit() == 0 {
 		t.Error("it decodes all of a flood")
 	}
 	s.offer(100_000, 20)
-	if s.offer(7000, 5); s.DecodingLimit() != 0 {
+	s.offer(7000, 5)
+	if s.DecodingLimit() != 0 {
 		t.Errorf("after the flood it decodes only %.0f readings a second", s.DecodingLimit())
 	}
 }
@@ -338,7 +343,8 @@ func TestALightStationTakesHalfOfItsUsualLoadInASurgeThoughTheCoresStayFull(t *t
 	s := &server{capacity: 100_000}
 	s.offer(5000, 30)
 	s.Light = true
-	if s.crowd(15_000, 30, 300*time.Millisecond); s.Limit() < 2450 || s.Limit() > 2500 {
+	s.crowd(15_000, 30, 300*time.Millisecond)
+	if s.Limit() < 2450 || s.Limit() > 2500 {
 		t.Errorf("its limit is %d, where 5000 are usual", s.Limit())
 	}
 }
@@ -346,7 +352,8 @@ func TestALightStationTakesHalfOfItsUsualLoadInASurgeThoughTheCoresStayFull(t *t
 func TestOfALargeBatchOfOldReadingsOnlyWhatTheUplinkHasRoomForIsTaken(t *testing.T) {
 	t.Parallel()
 	s := &server{capacity: 100_000}
-	if s.offer(500, 10); s.admit(Offer{Old: 5000}, 700) != 700 {
+	s.offer(500, 10)
+	if s.admit(Offer{Old: 5000}, 700) != 700 {
 		t.Error("it takes another number")
 	}
 }
@@ -369,7 +376,8 @@ func TestAStationWhoseOwnThreadIsFullRefusesJSONUntilItHasCaughtUp(t *testing.T)
 func TestTheUsualDemandIsNearlyKnownAfterTenSeconds(t *testing.T) {
 	t.Parallel()
 	s := &server{capacity: 100_000}
-	if s.offer(60_000, 10); s.UsualDemand() < 50_000 {
+	s.offer(60_000, 10)
+	if s.UsualDemand() < 50_000 {
 		t.Errorf("it takes %d for the usual 60000", s.UsualDemand())
 	}
 }
@@ -379,7 +387,8 @@ func TestALimitIsNotLiftedWhileSendersAreBehind(t *testing.T) {
 	s := &server{capacity: 100_000}
 	s.offer(60_000, 30)
 	s.crowd(60_000, 1, 300*time.Millisecond)
-	if s.replay(2, 0); s.Limit() == 0 {
+	s.replay(2, 0)
+	if s.Limit() == 0 {
 		t.Error("it has no limit")
 	}
 }
@@ -402,7 +411,8 @@ func TestASmallStationThatTakesTheLeadOfABusyGroupInAShortageTakesItsUsualLoad(t
 	t.Parallel()
 	for _, limited := range []bool{false, true} {
 		s := &server{capacity: 1_000_000}
-		if s.offer(5000, 30); limited {
+		s.offer(5000, 30)
+		if limited {
 			s.crowd(5000, 1, 300*time.Millisecond)
 		}
 		s.NoteLead(60_000)
@@ -481,7 +491,8 @@ func TestASurgeThatFillsTheCoresByDegreesIsNotTakenForTheUsualLoad(t *testing.T)
 	s := &server{capacity: 20_000}
 	s.offer(5000, 30)
 	s.offer(15_000, 2)
-	if s.crowd(15_000, 3, 100*time.Millisecond); s.Limit() == 0 || s.Limit() > 11_000 {
+	s.crowd(15_000, 3, 100*time.Millisecond)
+	if s.Limit() == 0 || s.Limit() > 11_000 {
 		t.Errorf("after 3 s on full cores its limit is %d", s.Limit())
 	}
 }
@@ -491,7 +502,8 @@ func TestTheIdleTimeIsSeldomAskedForWhileAllIsCalm(t *testing.T) {
 	s, asked := &server{capacity: 100_000}, 0
 	s.offer(5000, 30)
 	s.IdleTime = func() time.Duration { asked++; return s.idle }
-	if s.offer(5000, 50); asked != 10 || math.Abs(s.Idle()-0.95) > 0.01 {
+	s.offer(5000, 50)
+	if asked != 10 || math.Abs(s.Idle()-0.95) > 0.01 {
 		t.Errorf("it asked %d times, and takes the cores to be idle for %.2f", asked, s.Idle())
 	}
 }

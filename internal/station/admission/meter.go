@@ -68,7 +68,8 @@ func (m *Meter) UplinkWait(now node.Now, unsent func() int) time.Duration {
 	if m.sampledAt > 0 && m.used.UplinkLimit == 0 {
 		return 0
 	}
-	if m.sample(now); m.used.UplinkLimit == 0 {
+	m.sample(now)
+	if m.used.UplinkLimit == 0 {
 		return 0
 	}
 	return m.queued + time.Duration(float64(unsent())/m.used.UplinkLimit*float64(time.Second))
@@ -82,7 +83,8 @@ func (m *Meter) UplinkLimit() float64 { return m.used.UplinkLimit }
 
 // ForThePast returns the bytes a second and the cores that old frames may take. Each is 0 if there is no limit.
 func (m *Meter) ForThePast(now node.Now, hasRoom bool) (uplink, cores float64) {
-	if m.sample(now); !hasRoom {
+	m.sample(now)
+	if !hasRoom {
 		return m.used.UplinkLimit * pastFraction, m.used.CPULimit * leastCPU
 	}
 	return m.used.UplinkLimit * pastFraction, m.used.CPULimit * pastFraction

@@ -128,7 +128,8 @@ func Open(folder disk.Folder, env node.Env) (*Store, error) {
 			f.note(r)
 			c, link := s.Of(r.id), r.Base
 			for _, digest := range r.Digests {
-				if c.put(link, digest); !durable {
+				c.put(link, digest)
+				if !durable {
 					s.unsaved.add(r.id, link, digest)
 				}
 				link = link.Next(digest)

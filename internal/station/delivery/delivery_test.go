@@ -158,7 +158,8 @@ func TestAWindowThatRunsOutNowAndThenIsNoPersistentShortage(t *testing.T) {
 func TestLittleIsKeptForAMergerThatAcknowledgesNothing(t *testing.T) {
 	h := newHarness(t)
 	h.subscribe("a", "", view.Plain)
-	if h.run(29); len(h.groups[0].finals) > 21 {
+	h.run(29)
+	if len(h.groups[0].finals) > 21 {
 		t.Errorf("%d frames wait, after %v", len(h.groups[0].finals), h.sent)
 	}
 }

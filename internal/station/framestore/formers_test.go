@@ -173,7 +173,8 @@ func TestAStationIsStillNeededIfTheMembersHaveRefusedItsReadings(t *testing.T) {
 	c.setMembers(1, 2, 3)
 	c.stations[0].Add(c.now, frameOf(0, first+5, 1, 7))
 	c.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
-	if c.seal(60, 5); c.stations[0].PendingHandoffs() == 0 {
+	c.seal(60, 5)
+	if c.stations[0].PendingHandoffs() == 0 {
 		t.Error("its disk may be thrown away")
 	}
 }

@@ -24,17 +24,20 @@ func TestFramesAreKeptUntilTheyAreArchivedEvenIfTheDiskIsFull(t *testing.T) {
 
 	c.view.Cluster.Archive.Before += kept
 	c.seal(5, 1)
-	if s.mustHold(c.made[archived:]); !s.Expired(0, first+kept-1) || s.Full() {
+	s.mustHold(c.made[archived:])
+	if !s.Expired(0, first+kept-1) || s.Full() {
 		t.Errorf("it keeps frames from %d; full: %v", s.Oldest(Series{})-first, s.Full())
 	}
 
 	s.folder = fullDisk{s.folder}
 	c.seal(30, 1)
-	if s.mustHold(c.made[archived:]); !s.Full() {
+	s.mustHold(c.made[archived:])
+	if !s.Full() {
 		t.Error("it does not ask for readings to be shed")
 	}
 	c.view.Cluster.Archive.Before += 3 * kept
-	if c.seal(5, 1); s.Full() || !s.Expired(0, first+2*kept) {
+	c.seal(5, 1)
+	if s.Full() || !s.Expired(0, first+2*kept) {
 		t.Errorf("once they are archived it keeps frames from %d; full: %v", s.Oldest(Series{})-first, s.Full())
 	}
 }
@@ -66,7 +69,8 @@ func TestArchivedFramesAreKeptForHistoryOnlyWhileTheDiskHasRoom(t *testing.T) {
 	c.seal(3*kept, 1)
 	s.mustHold(c.made)
 	s.folder = fullDisk{s.folder}
-	if c.seal(30, 1); s.Full() || !s.Expired(0, first+kept) {
+	c.seal(30, 1)
+	if s.Full() || !s.Expired(0, first+kept) {
 		t.Errorf("it keeps frames from %d; full: %v", s.Oldest(Series{})-first, s.Full())
 	}
 }
@@ -83,15 +87,18 @@ func TestANearlyFullStationShedsOnlyOnceHistoryIsOverdueForItsGroups(t *testing.
 	c, s := singleStation(t, 1)
 	c.view.City.Schedule, c.view.City.HistoryBinS, c.view.Cluster.Recorded = schedule.New(500, 60, 10), Margin, first
 	s.folder = fullDisk{s.folder}
-	if c.seal(3*Margin, 1); s.Full() {
+	c.seal(3*Margin, 1)
+	if s.Full() {
 		t.Error("it sheds while a bin may just be open")
 	}
 	c.seal(Margin, 1)
-	if s.mustHold(c.made); !s.Full() {
+	s.mustHold(c.made)
+	if !s.Full() {
 		t.Error("it does not ask for readings to be shed")
 	}
 	c.view.Cluster.HistoryLead = view.Lead{Before: first + 4*Margin, Behind: []view.GroupBehind{{Group: 99, From: first}}}
-	if c.seal(5, 1); s.Full() || !s.Expired(0, first+Margin) {
+	c.seal(5, 1)
+	if s.Full() || !s.Expired(0, first+Margin) {
 		t.Errorf("for another group's sake it keeps frames from %d; full: %v", s.Oldest(Series{})-first, s.Full())
 	}
 }

@@ -26,7 +26,8 @@ func TestTheLastCopiesOfASecondInWhichSlotsWereTakenBackAreAllHandedOff(t *testi
 	c.stations[1].Store, c.stations[2].Store = nil, nil
 	c.setMembers(3, 4, 5)
 	c.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
-	if c.seal(60, 5); c.stations[0].PendingHandoffs() > 0 {
+	c.seal(60, 5)
+	if c.stations[0].PendingHandoffs() > 0 {
 		t.Error("the station never finishes its hand-off")
 	}
 	c.mustBeComplete()
@@ -63,7 +64,8 @@ func TestSlotsThatWereTakenBackStayWithAFormerMemberThatComesAfterAnothersCopy(t
 	c := formerMemberComesAfterAnothersCopy(t)
 	c.view.Nodes = map[string]view.Node{"station-1": {Draining: true}}
 	c.seal(60, 5)
-	if c.stations[1].mustHold([][]byte{takenBack}); c.stations[1].PendingHandoffs() == 0 {
+	c.stations[1].mustHold([][]byte{takenBack})
+	if c.stations[1].PendingHandoffs() == 0 {
 		t.Error("its disk may be thrown away")
 	}
 	c.made = slices.Delete(c.made, 1, 2)
@@ -102,7 +104,8 @@ func TestAStationIsStillNeededIfTheMembersHaveRefusedItsSlotsThatWereTakenBack(t
 	c.next++
 	c.setMembers(1, 2, 3)
 	c.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
-	if c.seal(60, 5); c.stations[0].PendingHandoffs() == 0 {
+	c.seal(60, 5)
+	if c.stations[0].PendingHandoffs() == 0 {
 		t.Error("its disk may be thrown away")
 	}
 }
@@ -115,7 +118,8 @@ func TestASubstituteThatNoRowNamesKeepsItsFramesUntilAnOperatorCopiesThem(t *tes
 	c.setMembers(3, 4, 5)
 	row := c.view.Groups[0]
 	c.view.Groups[0] = view.Group{Members: row.Members, Epochs: row.Epochs[1:], Inherited: &view.Inherited{End: c.next, Keepers: row.Members}}
-	if c.seal(60, 5); c.stations[3].Has(Series{}, first) || c.stations[0].PendingHandoffs() == 0 {
+	c.seal(60, 5)
+	if c.stations[3].Has(Series{}, first) || c.stations[0].PendingHandoffs() == 0 {
 		t.Error("a stranger is believed, or its disk may be thrown away")
 	}
 	c.stations[3].copySegmentsOf(c.stations[0])

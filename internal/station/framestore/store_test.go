@@ -45,7 +45,8 @@ func TestAddingFramesAgainWritesNothing(t *testing.T) {
 	for _, b := range c.made {
 		s.Add(c.now, b)
 	}
-	if s.sync(); s.diskBytes() != before {
+	s.sync()
+	if s.diskBytes() != before {
 		t.Errorf("the disk went from %d to %d bytes", before, s.diskBytes())
 	}
 }
@@ -79,11 +80,13 @@ func TestAPeerThatIsBackedUpWaitsAndHoldsUpNoOther(t *testing.T) {
 	c.seal(5, 5)
 	s.backedUp["slow"] = 1
 	s.Receive(c.now, "slow", &wire.FetchRequest{From: first, To: first})
-	if s.mustHold(c.made); c.sent["slow"] > 0 {
+	s.mustHold(c.made)
+	if c.sent["slow"] > 0 {
 		t.Error("history went ahead of live traffic")
 	}
 	s.backedUp["slow"] = 0
-	if c.run(time.Second); c.sent["slow"] == 0 {
+	c.run(time.Second)
+	if c.sent["slow"] == 0 {
 		t.Error("the fetch was never answered")
 	}
 }
@@ -104,7 +107,8 @@ func TestFramesThatExpiredBeforeAGraceWasAddedAreNotMissing(t *testing.T) {
 	c.view.City.Schedule = schedule.New(500, 60, 100)
 	c.seal(1000, 1)
 	c.view.City.Schedule, _ = c.view.City.Schedule.With([]int{3600_500}, c.next)
-	if c.seal(10, 1); s.Stats().Missing != 0 {
+	c.seal(10, 1)
+	if s.Stats().Missing != 0 {
 		t.Errorf("%d seconds count as missing", s.Stats().Missing)
 	}
 }
@@ -116,7 +120,8 @@ func TestAnotherGroupsSealsExpireNoFrames(t *testing.T) {
 	c.view.City.Schedule = schedule.New(500, 60, 100)
 	const kept = 100 + Margin
 	for seconds := range 4 * kept {
-		if c.seal(1, 1); seconds >= kept/2 {
+		c.seal(1, 1)
+		if seconds >= kept/2 {
 			s.Add(c.now, frameOf(1, c.next+twoYears, 1, 1))
 		}
 		if seconds%(kept/2) == 5 {
@@ -231,7 +236,8 @@ func TestAStationStopsRatherThanQueueWithoutBound(t *testing.T) {
 	s.disk.SetFull(true)
 	c.seal(70, 1)
 	s.writes.queuedBytes += maxQueuedBytes
-	if c.seal(1, 1); !errors.Is(s.failure, disk.ErrFull) {
+	c.seal(1, 1)
+	if !errors.Is(s.failure, disk.ErrFull) {
 		t.Errorf("failure is %v", s.failure)
 	}
 }

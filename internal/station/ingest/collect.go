@@ -60,7 +60,8 @@ func (s *Server) serve(set *poll.Set[*conn]) {
 	offer, wokenAt := s.offerHarvests, -nap
 	for more := false; more || set.Await(); {
 		s.serving.Lock()
-		if s.keepTime(); s.adopted == 0 {
+		s.keepTime()
+		if s.adopted == 0 {
 			s.set, s.wakeAt = nil, 0
 			s.serving.Unlock()
 			set.Close()
@@ -74,7 +75,8 @@ func (s *Server) serve(set *poll.Set[*conn]) {
 			wokenAt = now
 		}
 		harvested := len(s.harvested) > 0
-		if s.serving.Unlock(); harvested {
+		s.serving.Unlock()
+		if harvested {
 			s.do(offer)
 		}
 	}

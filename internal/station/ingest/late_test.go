@@ -51,7 +51,8 @@ func TestAStreamWhoseUpperBoundIsOutdatedWaitsForNoSlowBatch(t *testing.T) {
 	st, o := &stream{ackForm: batch.WithDelayed, late: 5}, &offer{}
 	st.window.Add(batchWeight)
 	o.statuses = []reading.Status{reading.SavedAfter(5), reading.SavedAfter(6)}
-	if st.endIfOutdated(o); !st.ended || st.owed() {
+	st.endIfOutdated(o)
+	if !st.ended || st.owed() {
 		t.Error("the stream stays open, so its sender goes on sending what nobody reads")
 	}
 	if o.statuses[0].Age() != 5 || o.statuses[1] != reading.Unknown {

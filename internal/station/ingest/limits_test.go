@@ -103,16 +103,20 @@ func TestABacklogThatATokensRateHasMadeLateIsShedAtAFractionOfItsCost(t *testing
 		p.ChargeInput(bytes)
 		s.newOffer(p).start(node.Now{}, []client.Reading{{Time: millis}, {Time: millis}, {Time: 5000}}, bytes)
 	}
-	if offer(999, 0); s.shed > 0 {
+	offer(999, 0)
+	if s.shed > 0 {
 		t.Error("a token that is within its rate may ask about old readings")
 	}
-	if offer(999, 4*hour); s.shed != 3 {
+	offer(999, 4*hour)
+	if s.shed != 3 {
 		t.Errorf("over the rate, %d readings of a late batch were shed", s.shed)
 	}
-	if offer(1000, 0); s.shed != 3 {
+	offer(1000, 0)
+	if s.shed != 3 {
 		t.Error("a live batch was shed")
 	}
-	if p.ChargeInput(-hour); p.InputExhausted() {
+	p.ChargeInput(-hour)
+	if p.InputExhausted() {
 		t.Error("the late batch cost more than a quarter of its bytes")
 	}
 }
@@ -231,7 +235,8 @@ func TestJSONThatTheStationHasNoTimeForIsRefusedAndCounted(t *testing.T) {
 		s.noTime.Store(true)
 		request, response := httptest.NewRequest(http.MethodPost, "/v1/readings", strings.NewReader(body)), httptest.NewRecorder()
 		request.ContentLength = length
-		if s.mux.ServeHTTP(response, request); response.Code != http.StatusServiceUnavailable || s.refused != 2 {
+		s.mux.ServeHTTP(response, request)
+		if response.Code != http.StatusServiceUnavailable || s.refused != 2 {
 			t.Errorf("with a length of %d it got %d, and the station was told of %d readings", length, response.Code, s.refused)
 		}
 	}
@@ -274,7 +279,8 @@ func TestATokenPaysForTheWholeOfABodyThatItOnlyAnnounces(t *testing.T) {
 		request := httptest.NewRequest(http.MethodPost, "/v1/readings", strings.NewReader(""))
 		request.Header.Set("Authorization", "Bearer limited")
 		request.ContentLength = 4 << 20
-		if s.mux.ServeHTTP(httptest.NewRecorder(), request); !s.limited(t).InputExhausted() {
+		s.mux.ServeHTTP(httptest.NewRecorder(), request)
+		if !s.limited(t).InputExhausted() {
 			t.Errorf("it cost nothing, and the station was told of %d readings", s.refused)
 		}
 	}

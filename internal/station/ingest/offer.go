@@ -131,7 +131,8 @@ func (o *offer) lighten(waiting int) {
 
 func (o *offer) complete(statuses []reading.Status) {
 	s := o.server
-	if s.waiting.give(o.principal, o.weight); o.conn == nil {
+	s.waiting.give(o.principal, o.weight)
+	if o.conn == nil {
 		o.free()
 		return
 	}

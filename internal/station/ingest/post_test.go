@@ -222,7 +222,8 @@ func TestACompressedBodyIsRefusedForWhatItIs(t *testing.T) {
 	for coding, code := range map[string]int{"gzip": http.StatusUnsupportedMediaType, "": http.StatusBadRequest} {
 		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/v1/readings", strings.NewReader(gzipped))
 		r.Header.Set("Content-Encoding", coding)
-		if newStation().mux.ServeHTTP(w, r); w.Code != code || !strings.Contains(w.Body.String(), "it is compressed") {
+		newStation().mux.ServeHTTP(w, r)
+		if w.Code != code || !strings.Contains(w.Body.String(), "it is compressed") {
 			t.Errorf("with the coding %q: %d %s", coding, w.Code, w.Body)
 		}
 	}

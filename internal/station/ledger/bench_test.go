@@ -104,7 +104,8 @@ func BenchmarkAReading(b *testing.B) {
 							seconds[id] = w.Open(commit.at)
 						}
 						s := seconds[id]
-						if timed("accept", func() { w.coder.Accept(s, commit.batches[id], s.At, w.log) }); round%3 == 2 {
+						timed("accept", func() { w.coder.Accept(s, commit.batches[id], s.At, w.log) })
+						if round%3 == 2 {
 							timed("frame", func() { s.Digest() })
 							timed("compress", func() { compressed, _ = frame.Compress(compressed[:0], s.Frame()) })
 							timed("decompress", func() { plain, _ = frame.Decompress(plain[:0], compressed) })

@@ -163,7 +163,8 @@ func TestASlotIsLentOnceAndOnlyInASecondWithoutReadings(t *testing.T) {
 	if got := slices.Concat(w.accept(s, w.batch(start, homeCell, 1)), w.accept(s, w.batch(start, foreignCell, 1))); !slices.Equal(got, []reading.Status{ownership.NotOwner, ownership.NotOwner}) {
 		t.Error(got)
 	}
-	if w.accept(s, w.batch(start, 1, 1)); lend(1, 1, 1) || !lend(foreignCell, reading.AllSlots, 0) || len(w.accept(s, w.batch(start, foreignCell, 1))) > 0 {
+	w.accept(s, w.batch(start, 1, 1))
+	if lend(1, 1, 1) || !lend(foreignCell, reading.AllSlots, 0) || len(w.accept(s, w.batch(start, foreignCell, 1))) > 0 {
 		t.Fatalf("once there are readings, the loans are %v", s.loans)
 	}
 	want := []frame.Transfer{{Cell: homeCell, Slots: 0b0110, To: 1}, {Cell: homeCell, Slots: ^reading.Slots(0b0110), To: 2}}

@@ -132,7 +132,8 @@ type Holding struct {
 
 // NoteHolding sets h to the second's, and reports whether that has changed it.
 func (s *Second) NoteHolding(h *Holding) (changed bool) {
-	if changed = !slices.Equal(h.shards, s.homes.shards) || !slices.Equal(h.loans, s.loans); changed {
+	changed = !slices.Equal(h.shards, s.homes.shards) || !slices.Equal(h.loans, s.loans)
+	if changed {
 		*h = Holding{s.homes.shards, slices.Clone(s.loans)}
 	}
 	return changed

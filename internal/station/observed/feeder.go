@@ -182,7 +182,8 @@ func (t *Tracker) watchFeeders(now node.Now) {
 		watched = append(watched, f.id)
 		awaited := f.dueAt != 0
 		if f.needsPing(now, t.Schedule.Interval()) {
-			if t.ping(now, f, replyTime); f.unaddressed && !awaited {
+			t.ping(now, f, replyTime)
+			if f.unaddressed && !awaited {
 				f.dueAt = max(f.dueAt, f.heardAt+unheardTime)
 			}
 		}

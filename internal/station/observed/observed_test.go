@@ -100,7 +100,8 @@ func TestADistantFeederIsPingedOnceItsAddressComesAndIsSilentIfItDoesNotReply(t 
 		tracker.NoteFed(at(0), "station-7")
 		tracker.watchFeeders(at(100 * time.Millisecond))
 		env.view.Distant.Nodes = map[string]view.Node{"station-7": {Address: "far", Incarnation: 1}}
-		if tracker.NoteLookedUp(at(200 * time.Millisecond)); sought != 1 || env.pings != 1 {
+		tracker.NoteLookedUp(at(200 * time.Millisecond))
+		if sought != 1 || env.pings != 1 {
 			t.Fatalf("it was looked up %d times, and pinged %d times", sought, env.pings)
 		}
 		if replies {

@@ -177,7 +177,8 @@ func (c *coordinator) decide(group city.StationID, rows []epoch.Epoch, replies [
 	w := c.world
 	for i := range rows {
 		e := &rows[i]
-		if e.Advance(replies, c.ceilings.Long); e.Closed {
+		e.Advance(replies, c.ceilings.Long)
+		if e.Closed {
 			continue
 		}
 		reported := c.noteProgress(e, replies)

@@ -149,7 +149,8 @@ func (s *storm) spoilDisk(at *site) {
 	image, archive := at.disk.Snapshot(), maps.Clone(at.archive)
 	s.after(s.lasting()/4, func() {
 		s.history.badDisks++
-		if s.cutPower(at); s.chance(0.5) {
+		s.cutPower(at)
+		if s.chance(0.5) {
 			s.blackout(at)
 		}
 		kind := s.rng.IntN(2)

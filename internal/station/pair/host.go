@@ -143,7 +143,8 @@ func (h *Host) SetEpochs(now node.Now, group city.StationID, rows []epoch.Epoch)
 func (h *Host) Grant(now node.Now, g *epoch.Grant) {
 	if g.Time != 0 {
 		h.centre.sample(now, times{wall: g.Time})
-		if h.leap.Sample(now, g.Time); g.Leapt {
+		h.leap.Sample(now, g.Time)
+		if g.Leapt {
 			h.leap.Inherit(now, g.Time)
 		}
 	}

@@ -128,7 +128,8 @@ func TestABackupTakesASealOnlyWhenItsGraceHasEnded(t *testing.T) {
 	l.hear(0, 1, msg.appendTo(nil))
 	msg.kind, msg.digests = kindProbe, make([]epoch.Hash, 3)
 	for _, want := range []reading.Second{first - 1, first, first + 1} {
-		if l.hear(0, 1, msg.appendTo(nil)); l.Sealed() != want {
+		l.hear(0, 1, msg.appendTo(nil))
+		if l.Sealed() != want {
 			t.Errorf("sealed %d, want %d", l.Sealed(), want)
 		}
 		l.now.Wall += 1000

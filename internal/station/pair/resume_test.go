@@ -39,7 +39,8 @@ func TestInvariantsHoldWhileEpochsAreResumed(t *testing.T) {
 		seed += *firstSeed
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { resumptions += runStorm(t, seed, []int{4000, 10_000, 25_000}[seed%3]).resumptions })
 	}
-	if t.Logf("%d resumptions", resumptions); resumptions == 0 && *seeds == 0 {
+	t.Logf("%d resumptions", resumptions)
+	if resumptions == 0 && *seeds == 0 {
 		t.Error("no epoch was resumed")
 	}
 }
@@ -67,7 +68,8 @@ func TestNothingIsLostIfAResumedPairIsFencedAgainBeforeItIsHeard(t *testing.T) {
 		e := c.rows[0][0]
 		healWriter, healBackup := w.cut(e.Members[e.Resumed.Writer].Station, centre), w.cut(e.Members[e.Resumed.Backup].Station, centre)
 		saved := w.history.savedIn(e.ID)
-		if w.run(1500 * ms); w.history.savedIn(e.ID) == saved {
+		w.run(1500 * ms)
+		if w.history.savedIn(e.ID) == saved {
 			t.Fatalf("seed %d: the pair saves nothing", seed)
 		}
 		fence()

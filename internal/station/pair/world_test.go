@@ -217,7 +217,8 @@ func (p *process) call(logic func(node.Now)) {
 		return
 	}
 	now := node.Now{Wall: epochMS + (w.now + p.clockError).Milliseconds(), Mono: w.now - p.startedAt}
-	if logic(now); p.dead() {
+	logic(now)
+	if p.dead() {
 		return
 	}
 	wake := p.advance(now)

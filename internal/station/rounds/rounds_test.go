@@ -68,7 +68,8 @@ func TestABusyStationsFurtherRoundKeepsClearOfTheSeal(t *testing.T) {
 
 func TestAStationForwardsInTimeForAGroupThatCommitsEarlier(t *testing.T) {
 	s := New(node.Now{Wall: someStart}, square(t), last)
-	if s.ForwardInTimeFor(0); s.ForwardAt != 211*ms-ForwardMargin {
+	s.ForwardInTimeFor(0)
+	if s.ForwardAt != 211*ms-ForwardMargin {
 		t.Errorf("it forwards at %v", s.ForwardAt)
 	}
 }

@@ -31,7 +31,8 @@ func TestSheddingEasesWithTheFirstBatchOfACalmSecondAndNotBefore(t *testing.T) {
 				for i := range batch {
 					batch[i].Time = second.Millis() + (from+random.Int64N(50))/c.precision*c.precision
 				}
-				if e.note(batch, second-1); e.ease(shed, second) != want || e.ease(reading.Whole, second) != reading.Whole {
+				e.note(batch, second-1)
+				if e.ease(shed, second) != want || e.ease(reading.Whole, second) != reading.Whole {
 					t.Fatalf("%s: %d ms into second %d it sheds %d", name, from, second-first, e.ease(shed, second))
 				}
 			}

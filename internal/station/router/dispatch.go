@@ -227,7 +227,8 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 			continue
 		}
 		if overdue := r.sendBatches(now, q, &out, flush, flush && !local || local && which == FlushRemote); overdue || q.leader == "" {
-			if r.askForLeader(now, q, &out); q.leader == "" {
+			r.askForLeader(now, q, &out)
+			if q.leader == "" {
 				r.wake = min(r.wake, q.askAt)
 			}
 			if r.isDistant(q.group) {

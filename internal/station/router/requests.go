@@ -41,7 +41,8 @@ func (rs *requests) remove(req *request) {
 
 func (r *Router) answerIfDone(now node.Now, req *request) {
 	if req.pending == 0 {
-		if r.requests.remove(req); !req.own {
+		r.requests.remove(req)
+		if !req.own {
 			r.Answered(req.statuses, now.Mono-req.offered)
 		}
 		req.done(req.statuses)

@@ -67,7 +67,8 @@ func TestAQuestionForTheLeaderThatIsLostWithItsConnectionIsSoonRepeated(t *testi
 	r.Advance(now)
 	r.Lost(now, "station-1")
 	now.Mono += askAgainAfter
-	if r.Advance(now); asked.of["station-1"] != 2 {
+	r.Advance(now)
+	if asked.of["station-1"] != 2 {
 		t.Errorf("it asked %v", asked.of)
 	}
 }
@@ -101,7 +102,8 @@ func TestAReadingThatIsRedirectedAfterItsLastRoundIsSentOnAtOnce(t *testing.T) {
 	moved := ownership.Transfer{Cell: cell, Slots: math.MaxUint64, To: 1, Until: ownership.Forever}
 	refusal := wire.Ack{ID: sent.batches[0].ID, Statuses: []reading.Status{ownership.NotOwner}, Transfers: []ownership.Transfer{moved}}
 	r.ReceiveAcks(now, "station-0", &wire.Acks{Others: []wire.Ack{refusal}})
-	if r.Advance(now); len(sent.batches) != 2 || sent.batches[1].Group != 1 {
+	r.Advance(now)
+	if len(sent.batches) != 2 || sent.batches[1].Group != 1 {
 		t.Errorf("it sent %v", sent.batches)
 	}
 }
@@ -120,12 +122,14 @@ func TestOnlyAGroupsOwnStationsCanLeadItOrSayThatAReadingIsSaved(t *testing.T) {
 
 	claim := &wire.Acks{Saved: []uint64{sent.batches[0].ID}, Leaders: []wire.Leader{{Group: 0, Station: 5}}}
 	for range 2 {
-		if r.ReceiveAcks(now, "station-5", claim); got != nil || r.queueFor(0).leader == "station-5" {
+		r.ReceiveAcks(now, "station-5", claim)
+		if got != nil || r.queueFor(0).leader == "station-5" {
 			t.Fatalf("on a stranger's word the reading is %v, and %s leads", got, r.queueFor(0).leader)
 		}
 	}
 	r.ReceiveAcks(now, "station-1", &wire.Acks{Leaders: claim.Leaders})
-	if r.ReceiveAcks(now, "station-5", claim); len(got) != 1 || r.queueFor(0).leader != "station-5" {
+	r.ReceiveAcks(now, "station-5", claim)
+	if len(got) != 1 || r.queueFor(0).leader != "station-5" {
 		t.Errorf("once a member has named it the reading is %v, and %s leads", got, r.queueFor(0).leader)
 	}
 }
@@ -136,7 +140,8 @@ func TestAFirstMemberThatHasLeftCannotDrawAGroupsReadings(t *testing.T) {
 	r.Env = &forwarded{}
 	r.View.Groups = map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}, InitialMembers: []city.StationID{0, 1, 5}}}
 	q := r.queueFor(0)
-	if r.ReceiveAcks(now, "station-5", &wire.Acks{Leaders: []wire.Leader{{Group: 0, Station: 5}}}); q.leader == "station-5" {
+	r.ReceiveAcks(now, "station-5", &wire.Acks{Leaders: []wire.Leader{{Group: 0, Station: 5}}})
+	if q.leader == "station-5" {
 		t.Error("it is sent the group's readings, and can say that they are saved")
 	}
 }
@@ -150,13 +155,15 @@ func TestALeaderThatHasLeftItsGroupIsNoLongerFollowed(t *testing.T) {
 	r.View.Groups = map[city.StationID]view.Group{0: row}
 	r.ReceiveAcks(now, "station-1", claim)
 	r.ReceiveAcks(now, "station-5", claim)
-	if r.ApplyGroups(now, r.View.Groups); r.queueFor(0).leader != "station-5" {
+	r.ApplyGroups(now, r.View.Groups)
+	if r.queueFor(0).leader != "station-5" {
 		t.Fatal("it is not followed while it still has a vote")
 	}
 	row.Leaving = nil
 	r.View.Groups[0] = row
 	r.ApplyGroups(now, r.View.Groups)
-	if r.ReceiveAcks(now, "station-5", claim); r.queueFor(0).leader == "station-5" {
+	r.ReceiveAcks(now, "station-5", claim)
+	if r.queueFor(0).leader == "station-5" {
 		t.Error("it is still sent the group's readings")
 	}
 }
@@ -185,12 +192,14 @@ func TestALeaderThatHasLeftADistantGroupIsNotFollowedForGood(t *testing.T) {
 	r.Offer(now, []reading.Reading{{Time: now.Wall - 400, Position: c.Grid.Bounds(c.CellsOf(0)[0]).Min}}, wire.Shedding{}, func([]reading.Status) {})
 	r.Schedule.Next(now, now.Wall, false)
 	r.Schedule.NextSeal(now)
-	if r.Dispatch(now, FlushRemote); !slices.Contains(merger.asked, 0) {
+	r.Dispatch(now, FlushRemote)
+	if !slices.Contains(merger.asked, 0) {
 		t.Fatal("the group's members are not looked up again")
 	}
 	reply := &wire.DirectoryReply{}
 	reply.Members = map[city.StationID][]city.StationID{0: {0, 1, 2}}
-	if r.ReceiveDirectory(now, reply); r.queueFor(0).leader == "station-5" {
+	r.ReceiveDirectory(now, reply)
+	if r.queueFor(0).leader == "station-5" {
 		t.Error("it is still sent the group's readings")
 	}
 }
@@ -212,7 +221,8 @@ func TestAStationThatWasSentOneBatchCannotAcknowledgeTheNext(t *testing.T) {
 	r.Dispatch(now, FlushRemote)
 
 	own := sent.batches[slices.IndexFunc(sent.batches, func(b wire.ForwardedBatch) bool { return b.Group == 5 })].ID
-	if r.ReceiveAcks(now, "station-5", &wire.Acks{Saved: []uint64{own - 1, own, own + 1}}); !answered[5] || answered[0] {
+	r.ReceiveAcks(now, "station-5", &wire.Acks{Saved: []uint64{own - 1, own, own + 1}})
+	if !answered[5] || answered[0] {
 		t.Errorf("the groups whose readings are called saved: %v", answered)
 	}
 }

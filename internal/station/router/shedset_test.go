@@ -58,7 +58,8 @@ func TestTheReadingsThatAreShedInAFloodAreCountedButNotRemembered(t *testing.T) 
 	if remembered > 2*usual {
 		t.Errorf("it has remembered %d readings", remembered)
 	}
-	if shed(usual); shed(usual) != usual {
+	shed(usual)
+	if shed(usual) != usual {
 		t.Error("after the flood, copies still count")
 	}
 }

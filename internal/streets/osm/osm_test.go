@@ -94,7 +94,8 @@ func TestWaysBecomeStretchesInEachDirection(t *testing.T) {
 		for _, s := range streets.Stretches(found.Features) {
 			got = append(got, fmt.Sprintf("%s %.0f %v", s.Name, s.Line.Length(), s.LimitMPS))
 		}
-		if slices.Sort(got); err != nil || !slices.Equal(got, c.want) {
+		slices.Sort(got)
+		if err != nil || !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %q, %v", name, got, err)
 		}
 	}

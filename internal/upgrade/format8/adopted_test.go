@@ -96,7 +96,8 @@ func TestWhatWasAdoptedGivesTheSameAnswersAfterAnUpgradeAMoveAndACompaction(t *t
 			a := openAdopter(t, name)
 			c := view.Cluster{ID: a.Cluster, First: reading.SecondOf(a.FirstMS)}
 			binsAlone, err := format8.BinsAlone(t.Context(), a.source(t, c).Archive)
-			if harness.Check(t, err); (len(binsAlone) > 0) != (name == "adopted-bins") {
+			harness.Check(t, err)
+			if (len(binsAlone) > 0) != (name == "adopted-bins") {
 				t.Errorf("%s has bins alone in %v", name, binsAlone)
 			}
 			c.Adopted.Foreign = binsAlone

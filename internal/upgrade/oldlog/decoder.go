@@ -58,7 +58,8 @@ func (d *decoder) Append(dst, compressed []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if d.readRecords(&r, b); r.Err != nil {
+		d.readRecords(&r, b)
+		if r.Err != nil {
 			return nil, r.Err
 		}
 		out = rest
@@ -112,7 +113,8 @@ func (d *decoder) readRecords(r *bitpack.Reader, b packed.Batch) {
 	var c chunk
 	for first := 0; first < b.Len(); first += bitpack.MaxLen {
 		count := min(bitpack.MaxLen, b.Len()-first)
-		if c.read(r, count, b.RowSize(), uint64(d.Len())); r.Err != nil {
+		c.read(r, count, b.RowSize(), uint64(d.Len()))
+		if r.Err != nil {
 			return
 		}
 		d.applyChunk(b[packed.HeaderSize+first*b.RowSize():], b.RowSize(), c.numbers[:count], &c.changes, c.news)

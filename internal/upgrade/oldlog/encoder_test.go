@@ -31,7 +31,8 @@ func newEncoder(g *grid.Grid, salt uint64) *encoder {
 
 // Reset empties the dictionary. What is encoded next empties the decoder's too.
 func (e *encoder) Reset() {
-	if e.empty(); cap(e.vehicles) == 0 {
+	e.empty()
+	if cap(e.vehicles) == 0 {
 		e.table, e.keys, e.spare = nil, nil, nil
 	}
 	clear(e.table)

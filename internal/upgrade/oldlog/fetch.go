@@ -128,7 +128,8 @@ func (l *Logs) take(f *fetch, chunk []byte) {
 	c.Base.Short, f.done = false, true // It was chosen on whole evidence.
 	var err error
 	l.Env.Background(func() { err = disk.WriteFile(l.Logs, c.name(), c.encode()) }, func(node.Now) {
-		if delete(l.fetches, id); err != nil {
+		delete(l.fetches, id)
+		if err != nil {
 			l.Log.Error("a log from before the upgrade cannot be copied to this disk", "file", c.name(), "error", err)
 		} else if l.find(id, f.Last) == nil {
 			l.copies, l.dueAt = append(l.copies, &held{logCopy: c}), 0

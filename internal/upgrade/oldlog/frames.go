@@ -97,7 +97,8 @@ func (l *ledger) close(c closing) {
 		}
 	}
 	l.noteUnobserved(unobserved{From: min(c.Unobserved, l.end), Through: c.Until - 1})
-	if l.seal(c.Until - 1); c.Begin {
+	l.seal(c.Until - 1)
+	if c.Begin {
 		l.begin(l.self.First)
 	}
 	l.closed = true

@@ -344,7 +344,8 @@ func TestTwoDisksThatAreKnownToBeBadLeaveTheLastSecondsInDoubt(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
 		w, order, committed := newWorld(t, seed)
 		for _, bad := range order[:2] {
-			if bad.empty(); w.IntN(2) == 0 {
+			bad.empty()
+			if w.IntN(2) == 0 {
 				writeWAL(bad.disk, bad.id, committed[:w.IntN(len(committed))], 0)
 				must(0, disk.WriteFile(bad.disk, folderid.RestoredFile, nil))
 			}

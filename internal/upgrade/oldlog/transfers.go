@@ -293,7 +293,8 @@ type renewal struct {
 func (l *ledger) renew(r renewal) {
 	if p := l.knownPeer(r.Home); p != nil && !p.Former {
 		p.LeaseIsLast = p.LeaseIsLast || r.Last
-		if l.extendLease(p, r.Through); l.closed {
+		l.extendLease(p, r.Through)
+		if l.closed {
 			l.returnAtEnd(p)
 		}
 	}

@@ -83,7 +83,8 @@ func returnBesideAnOldDisk(w *world, _ string) {
 	w.pass(w.upTo(shrinkLimit))
 	away, left := w.takeAway()
 	old := *w.hosts[left[0]].disk
-	if w.afterSomeSteps(); w.random.IntN(2) == 0 {
+	w.afterSomeSteps()
+	if w.random.IntN(2) == 0 {
 		w.kill(left[1])
 		w.pass(w.upTo(10 * time.Second))
 	}
@@ -248,7 +249,8 @@ func TestEachAimedFaultLosesNoWrite(t *testing.T) {
 				w.expectWrites()
 				fault(w, "")
 				w.heal()
-				if w.expectWrites(); w.failure != "" {
+				w.expectWrites()
+				if w.failure != "" {
 					t.Fatalf("seed %d:\n%s\n%s", seed, strings.Join(w.story, "\n"), w.obstacles())
 				}
 			}

@@ -12,7 +12,8 @@ func tell(t *testing.T, story func(w *world)) {
 		for seed := range uint64(8) {
 			w := newWorld(seed, names)
 			w.settle()
-			if story(w); w.failure != "" {
+			story(w)
+			if w.failure != "" {
 				t.Fatalf("seed %d:\n%s", seed, strings.Join(w.story, "\n"))
 			}
 		}
@@ -96,7 +97,8 @@ func TestOneOfFiveThatCannotGetInDisturbsTheOthersOnlyOnce(t *testing.T) {
 			w.pass(2 * recoveryLimit)
 			w.expectWrites()
 			terms := len(w.leaders)
-			if w.pass(5 * recoveryLimit); len(w.leaders) > terms || w.failure != "" {
+			w.pass(5 * recoveryLimit)
+			if len(w.leaders) > terms || w.failure != "" {
 				t.Fatalf("%s, seed %d:\n%s", name, seed, strings.Join(w.story, "\n"))
 			}
 		}

@@ -115,7 +115,8 @@ func (p *process) join(step Step, left []string) {
 	}
 	p.later(func() {
 		if q := p.reach(left[0]); q != nil && q.member.places[p.name].URL == p.host.url {
-			if q.member.Register(p.name, step.Holders[p.name]); step.Registered(q.status()) {
+			q.member.Register(p.name, step.Holders[p.name])
+			if step.Registered(q.status()) {
 				p.join(step, left[1:])
 				return
 			}

@@ -94,7 +94,8 @@ func (p *process) askForVotes() {
 	r := p.raft
 	for _, q := range p.processes {
 		if q.mayVoteFor(p) && p.random.IntN(3) > 0 {
-			if q.enterTerm(p.disk.term); q.disk.term == p.disk.term && !q.disk.voted {
+			q.enterTerm(p.disk.term)
+			if q.disk.term == p.disk.term && !q.disk.voted {
 				q.disk.voted, r.votes[q.name], q.raft.timeout = true, true, p.now+election+p.upTo(election)
 			}
 		}

@@ -320,7 +320,8 @@ func (w *world) expectWrites() {
 func (w *world) expectNoWrites(name, reason string) {
 	w.pass(2 * time.Second)
 	since := w.now
-	if w.pass(recoveryLimit); w.lastWrite > since {
+	w.pass(recoveryLimit)
+	if w.lastWrite > since {
 		w.fail("a write is acknowledged")
 	}
 	if said := w.hosts[name].process.member.Obstacle(); !strings.Contains(said, reason) {

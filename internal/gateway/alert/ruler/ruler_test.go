@@ -300,7 +300,8 @@ func TestAlertmanagerKeepsAnAlertWhileAnyGatewaySeesItFire(t *testing.T) {
 		w.drive(jam, 5*s)
 		fired := w.expect("Speed firing")[0]
 		w.Run(10 * time.Minute)
-		if w.expectNoLapse(fired); len(w.heard) > 10 {
+		w.expectNoLapse(fired)
+		if len(w.heard) > 10 {
 			t.Errorf("%d posts in ten minutes", len(w.heard))
 		}
 		w.leaderAway = true

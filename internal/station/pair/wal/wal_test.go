@@ -204,7 +204,8 @@ func TestOtherFilesAreLeftAlone(t *testing.T) {
 	if err := disk.WriteFile(d, "station.log", []byte("an operator's")); err != nil {
 		t.Fatal(err)
 	}
-	if open(t, d, 1); !onDisk(d, "an operator's") {
+	open(t, d, 1)
+	if !onDisk(d, "an operator's") {
 		t.Error("the file is gone")
 	}
 }
@@ -252,7 +253,8 @@ func TestWhatIsReadAfterAFailedSyncIsDurable(t *testing.T) {
 	for n := 30; n < 42; n++ {
 		d := memdisk.New(1)
 		l, _ := appendSteps(t, d, n)
-		if d.FailSyncs(1); l.Append(step(rand.New(rand.NewPCG(2, 0)), n), false) == nil {
+		d.FailSyncs(1)
+		if l.Append(step(rand.New(rand.NewPCG(2, 0)), n), false) == nil {
 			t.Fatal("the failure was not reported")
 		}
 		_, before, _ := open(t, d, 2)
