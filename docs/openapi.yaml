@@ -9176,27 +9176,53 @@ paths:
                         additionalProperties: true
                         properties:
                           geometry:
-                            additionalProperties: true
-                            properties:
-                              coordinates:
-                                items:
-                                  description: Longitude and latitude. A height after them is ignored, and it alone may be null.
-                                  items:
-                                    type:
-                                      - number
-                                      - "null"
-                                  minItems: 2
-                                  type: array
-                                minItems: 2
-                                type: array
-                              type:
-                                enum:
-                                  - LineString
-                                type: string
-                            required:
-                              - type
-                              - coordinates
-                            type: object
+                            anyOf:
+                              - additionalProperties: true
+                                properties:
+                                  coordinates:
+                                    items:
+                                      description: Longitude and latitude. A height after them is ignored, and it alone may be null.
+                                      items:
+                                        type:
+                                          - number
+                                          - "null"
+                                      minItems: 2
+                                      type: array
+                                    minItems: 2
+                                    type: array
+                                  type:
+                                    enum:
+                                      - LineString
+                                    type: string
+                                required:
+                                  - type
+                                  - coordinates
+                                type: object
+                              - additionalProperties: true
+                                properties:
+                                  coordinates:
+                                    items:
+                                      items:
+                                        description: Longitude and latitude. A height after them is ignored, and it alone may be null.
+                                        items:
+                                          type:
+                                            - number
+                                            - "null"
+                                        minItems: 2
+                                        type: array
+                                      minItems: 2
+                                      type: array
+                                    maxItems: 1
+                                    minItems: 1
+                                    type: array
+                                  type:
+                                    enum:
+                                      - MultiLineString
+                                    type: string
+                                required:
+                                  - type
+                                  - coordinates
+                                type: object
                           id:
                             anyOf:
                               - type:

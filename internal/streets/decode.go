@@ -13,7 +13,7 @@ import (
 )
 
 // Decode reads a FeatureCollection a street at a time, so that a bad or huge one is refused at its first fault. It returns the credit.
-// It also takes streets as a GIS saves them: with each id among the properties, and a number for true.
+// It also takes streets as a GIS saves them: with each id among the properties, a number for true, and a line as a MultiLineString of one part.
 func Decode(in *jsontext.Decoder, add func(api.Street) error) (credit string, _ error) {
 	err := DecodeObject(in, func(key string) error {
 		switch key {
@@ -85,6 +85,9 @@ func decodeStreet(in *jsontext.Decoder) (s api.Street, _ error) {
 		} `json:"properties"`
 	}
 	err := jsonv2.UnmarshalDecode(in, &f)
+	if errors.Is(err, errSeveralParts) {
+		return s, errSeveralParts
+	}
 	if wrong, ok := errors.AsType[*jsonv2.SemanticError](err); ok {
 		field := wrong.JSONPointer
 		for !isName(field.LastToken()) && field != "" {
@@ -95,10 +98,10 @@ func decodeStreet(in *jsontext.Decoder) (s api.Street, _ error) {
 	if err != nil {
 		return s, err
 	}
-	if f.Geometry.Type != "LineString" {
-		return s, errors.New(`its geometry's type is not "LineString"`)
+	if f.Geometry.Type != f.Geometry.Coordinates.geometryType() {
+		return s, errors.New(`its geometry's type is not "LineString", or "MultiLineString" with one part`)
 	}
-	s = api.Street{Type: "Feature", Geometry: api.StreetLine{Type: "LineString", Coordinates: f.Geometry.Coordinates}, Properties: f.Properties.StreetProperties}
+	s = api.Street{Type: "Feature", Geometry: api.StreetLine{Type: "LineString", Coordinates: f.Geometry.Coordinates.points}, Properties: f.Properties.StreetProperties}
 	for _, id := range []any{f.ID, f.Properties.ID} {
 		switch id := id.(type) {
 		case string:
@@ -125,10 +128,23 @@ func isName(token string) bool {
 	return err != nil
 }
 
-// vertices are the positions of a LineString, without their heights.
-type vertices []Point
+// vertices are the positions of a line, without their heights.
+type vertices struct {
+	points []Point
+	inPart bool // they were the one part of a list of lines
+}
 
-var errNoLine = errors.New("not a list of positions")
+var (
+	errNoLine       = errors.New("not a list of positions")
+	errSeveralParts = errors.New(`it has several parts, and a street is one line; a GIS can split it, as can "ogr2ogr -explodecollections"`)
+)
+
+func (v *vertices) geometryType() string {
+	if v.inPart {
+		return "MultiLineString"
+	}
+	return "LineString"
+}
 
 // UnmarshalJSONFrom implements jsonv2.UnmarshalerFrom.
 func (v *vertices) UnmarshalJSONFrom(in *jsontext.Decoder) error {
@@ -136,21 +152,33 @@ func (v *vertices) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 		return err
 	}
 	for in.PeekKind() != ']' {
+		if err := expect(in, '[', "a position"); err != nil {
+			return err
+		}
+		if v.points == nil && !v.inPart && in.PeekKind() == '[' {
+			v.inPart = true
+			continue
+		}
 		p, err := decodePosition(in)
 		if err != nil {
 			return err
 		}
-		*v = append(*v, p)
+		v.points = append(v.points, p)
 	}
-	_, err := in.ReadToken()
-	return err
+	if _, err := in.ReadToken(); err != nil || !v.inPart {
+		return err
+	}
+	switch next, err := in.ReadToken(); {
+	case err != nil || next.Kind() == ']':
+		return err
+	case next.Kind() == '[' && in.PeekKind() == '[':
+		return errSeveralParts
+	}
+	return errNoLine
 }
 
-// decodePosition reads tokens, since unmarshalling would take a null for 0.
+// decodePosition reads what follows a position's opening bracket. It reads tokens, since unmarshalling would take a null for 0.
 func decodePosition(in *jsontext.Decoder) (p Point, _ error) {
-	if err := expect(in, '[', "a position"); err != nil {
-		return p, err
-	}
 	for i := 0; ; i++ {
 		token, err := in.ReadToken()
 		switch {

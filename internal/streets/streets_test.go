@@ -3,6 +3,7 @@ package streets
 import (
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -76,7 +77,7 @@ func TestAStreetsFileThatAGISHasSavedIsRead(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "streets.geojson")
 	text := `{"type": "FeatureCollection", "features": [
 		{"type": "Feature", "properties": {"id": "a", "kind": "minor", "name": null, "one_way": 1.0, "limit_mps": 8.3}, ` + line + `},
-		{"type": "Feature", "id": 2, "properties": {"id": "b", "kind": "minor", "one_way": null}, ` + line + `}]}`
+		{"type": "Feature", "id": 2, "properties": {"id": "b", "kind": "minor", "one_way": null}, "geometry": {"type": "MultiLineString", "coordinates": [[[0, 0], [1, 1]]]}}]}`
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -84,10 +85,15 @@ func TestAStreetsFileThatAGISHasSavedIsRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if a, b := m.streets[0], m.streets[1]; a.ID != "a" || !a.Properties.OneWay || a.Properties.LimitMPS != 8.3 || b.ID != "b" || b.Properties.OneWay {
+	if a, b := m.streets[0], m.streets[1]; a.ID != "a" || !a.Properties.OneWay || a.Properties.LimitMPS != 8.3 || b.ID != "b" || b.Properties.OneWay || !reflect.DeepEqual(a.Geometry, b.Geometry) {
 		t.Errorf("read %+v", m.streets)
 	}
-	for want, change := range map[string][2]string{`line 2: features[0]: "limit_mps"`: {"8.3", `"8.3"`}, `line 2: features[0]: "coordinates"`: {"[[0, 0], [1, 1]]", "[[[0, 0], [1, 1]]]"}} {
+	for want, change := range map[string][2]string{
+		`line 2: features[0]: "limit_mps"`:          {"8.3", `"8.3"`},
+		`line 2: features[0]: "coordinates"`:        {"[[0, 0], [1, 1]]", "[[[[0, 0], [1, 1]]]]"},
+		`line 2: features[0]: its geometry's type`:  {"[[0, 0], [1, 1]]", "[[[0, 0], [1, 1]]]"},
+		`line 3: features[1]: it has several parts`: {"[1, 1]]]", "[1, 1]], [[2, 2], [3, 3]]]"},
+	} {
 		if _, err := parse([]byte(strings.Replace(text, change[0], change[1], 1))); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
 		}

@@ -39,7 +39,10 @@ func (givenMap) Schema(r huma.Registry) *huma.Schema {
 	position := list(2, &huma.Schema{Type: huma.TypeNumber, Nullable: true})
 	position.Description = "Longitude and latitude. A height after them is ignored, and it alone may be null."
 	line := object(members{"type": {Type: huma.TypeString, Enum: []any{"LineString"}}, "coordinates": list(2, position)}, "type", "coordinates")
-	street := object(members{"id": id, "geometry": line, "properties": properties}, "geometry", "properties")
+	parts := list(1, list(2, position))
+	parts.MaxItems = new(1)
+	onePart := object(members{"type": {Type: huma.TypeString, Enum: []any{"MultiLineString"}}, "coordinates": parts}, "type", "coordinates")
+	street := object(members{"id": id, "geometry": {AnyOf: []*huma.Schema{line, onePart}}, "properties": properties}, "geometry", "properties")
 	streets := object(members{"credit": {Type: huma.TypeString, Nullable: true}, "features": list(1, street)}, "features")
 	streets.Description = "A GeoJSON FeatureCollection, as GET /v1/streets gives it or a GIS saves it. Other members are ignored."
 	body := fresh(reflect.TypeFor[api.NetworkMap]())
