@@ -13,7 +13,7 @@ const (
 	Gap        = "gap"        // no answer can be given for the windows ending from FirstEndMS to EndMS
 )
 
-// SuspendedReason is that of an incomplete step of history, if bins of it were given up while its query was suspended.
+// SuspendedReason is the reason given for an incomplete step of history whose bins were given up while its query was suspended.
 const SuspendedReason = "suspended"
 
 // RelabelledReason is that of the last gap of a query that has stopped matching a stream's selector.

@@ -1,7 +1,7 @@
 package api
 
-// A Bottleneck is neighbouring slow segments, taken as one event. Its figures are estimates.
-// In a period it stands for all events that had one head, and its queue is the worst of those.
+// A Bottleneck is a queue of neighbouring slow segments, taken as one event. Its figures are estimates. Over a period,
+// one Bottleneck stands for all events with the same head segment, and shows the worst of their queues.
 type Bottleneck struct {
 	Head     string         `json:"head" doc:"The id of the segment at the front of the queue."`
 	Name     string         `json:"name" doc:"That segment's."`

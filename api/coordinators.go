@@ -1,6 +1,6 @@
 package api
 
-// A Coordinator is one of those that keep the cluster's store.
+// A Coordinator is one of the nodes that keep the cluster's metadata.
 type Coordinator struct {
 	CoordinatorPlace
 	Votes bool `json:"votes" doc:"It is in the set that commits writes. The leader leaves silent ones out, down to three, and admits them again."`

@@ -2,7 +2,7 @@ package api
 
 import "slices"
 
-// The reasons for doubt: that an answer's readings may not be those of its road.
+// The reasons why an answer's readings may not represent its road.
 const (
 	DoubtUnobserved     = "unobserved"      // readings could not be saved, in an outage or for lack of room
 	DoubtRefused        = "refused"         // readings were turned away for their time
@@ -10,7 +10,7 @@ const (
 	DoubtWithoutHeading = "without_heading" // readings state no heading, and the query has a direction
 	DoubtWithoutClass   = "without_class"   // readings state no class, and the query has classes
 	DoubtWithoutTag     = "without_tag"     // readings state no tag, or no class, and the query has tags
-	DoubtMixed          = "mixed"           // the query has MixedWith, or most of a segment's readings are close calls; only a gateway knows that, and adds it to what FindDoubt gives
+	DoubtMixed          = "mixed"           // the query has MixedWith, or most of a segment's readings could be another segment's; a gateway adds this reason to FindDoubt's
 )
 
 // NotKnown is the value of WithoutHeading, WithoutClass or WithoutTag where the answer cannot give the count.
@@ -67,7 +67,7 @@ func (a *Answer) FindDoubt(leastObserved float64) (reasons []string) {
 	return reasons
 }
 
-// InDoubt reports whether the answer's readings may not be those of its road. Its figures are true of them all the same.
+// InDoubt reports whether the answer's readings may not represent its road. The answer's figures are still true of the readings.
 func (a *Answer) InDoubt() bool { return len(a.Doubt) > 0 }
 
 // IsMixed reports whether another road's readings are among the answer's.

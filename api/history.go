@@ -84,7 +84,7 @@ type Continuation struct {
 	Replace bool             `json:"replace,omitempty" doc:"Also change a query whose own bins are older than the retention. Those are kept like a deleted query's."`
 }
 
-// A ContinuedQuery gets the bins of one that had the same area, filters, weight and epsilon. The caller answers for that.
+// A ContinuedQuery takes over the bins of an earlier query. The caller must make sure that both have the same area, filters, weight and epsilon.
 type ContinuedQuery struct {
 	Query      string `json:"query"`
 	Generation uint64 `json:"generation,omitempty" doc:"The other query's first_generation."`
@@ -99,7 +99,7 @@ type Continued struct {
 	Notes   []string        `json:"notes,omitempty"`
 }
 
-// An EarlierFolder is that of an earlier cluster.
+// An EarlierFolder is an earlier cluster's folder in the history store.
 type EarlierFolder struct {
 	Cluster   string `json:"cluster"`
 	UntilMS   int64  `json:"until_ms" doc:"What it has of later times does not count."`

@@ -11,7 +11,7 @@ type Status struct {
 type GatewayStatus struct {
 	Name        string   `json:"name"`
 	Subscribers int      `json:"subscribers"`
-	Mergers     []string `json:"mergers"`   // those that it has recently received from
+	Mergers     []string `json:"mergers"`   // the mergers that it has recently heard from
 	NewestMS    int64    `json:"newest_ms"` // the end of the newest sealed second that it knows of
 	Replaying   bool     `json:"replaying"` // it is still fetching answers that it missed
 
@@ -126,11 +126,11 @@ type GroupStatus struct {
 	Leader   string  `json:"leader,omitempty"`  // empty when no member says that it leads
 	Members  []int32 `json:"members"`           // as the plan wants them
 	Former   []int32 `json:"former,omitempty"`  // other stations that were members while the frames that it keeps were made
-	Shards   []int32 `json:"shards"`            // of which it is the home, by the ids of their stations in the city file
+	Shards   []int32 `json:"shards"`            // the shards whose readings it saves, by the ids of their stations in the city file
 	Voting   []int32 `json:"voting"`            // alive and caught up
-	Copying  []int32 `json:"copying,omitempty"` // those of voting that may still lack older frames, and so are not yet full copies
+	Copying  []int32 `json:"copying,omitempty"` // voting members that may still lack older frames, and so are not yet full copies
 	SealedMS int64   `json:"sealed_ms"`         // the end of its newest sealed second
-	LagMS    int64   `json:"lag_ms"`            // from then until its last heartbeat, or until now if that is old
+	LagMS    int64   `json:"lag_ms"`            // from SealedMS until its last heartbeat, or until now if the heartbeat is old
 	Readings int     `json:"readings_per_s"`
 	Repair   string  `json:"repair,omitempty"` // of a group that is stopped or has seconds in doubt: a sentence on what is being done about it
 }

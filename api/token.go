@@ -49,7 +49,7 @@ type Token struct {
 	Secret string `json:"secret,omitempty" doc:"What goes after \"Authorization: Bearer\". It is shown only when the token is made."`
 }
 
-// A TokenList is all the tokens but the root token, in order of name, and then the sessions of those who have signed in.
+// A TokenList has every token except the root token, in order of name, followed by the sessions of signed-in users.
 type TokenList struct {
 	Tokens []Token `json:"tokens"`
 }

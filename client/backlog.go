@@ -10,12 +10,12 @@ import (
 	"github.com/gridline/gridline/internal/model/batch"
 )
 
-// A sender's backlog is its readings that are not live. They go behind the live ones, as fast as the cluster takes them.
+// A sender's backlog is its readings whose seconds are already sealed. The backlog is sent after the live readings, as fast as the cluster takes it.
 
 const (
 	// The largest window is half of what a station reads from one stream, which leaves the other half to live readings.
 	smallestWindow, largestWindow = 2 * MaxBatch, 16 * MaxBatch
-	// An ack is prompt if it comes within so many periods of SendOptions.Silence.
+	// An ack is prompt if it comes within promptSilences times SendOptions.Silence.
 	promptSilences = 2
 	// askEvery is how often, at most, a sender asks whether late_s has been raised.
 	askEvery = 30 * time.Second

@@ -12,7 +12,8 @@ import (
 	"github.com/gridline/gridline/api"
 )
 
-// A small gateway has no memory for all of an import's calls at once. Any may be repeated, so one that it turns away is.
+// A small gateway lacks the memory for all of an import's calls at once. Every call is safe to repeat, so a
+// call that the gateway turns away is repeated after busyPause, for up to busyPatience.
 const busyPause, busyPatience = time.Second, 2 * time.Minute
 
 // Batches makes the calls of "gridline history import", which may change with that command. Other programs use Import.

@@ -63,7 +63,7 @@ func (c *Client) ImportHistory(ctx context.Context, bins api.Import) error {
 	return err
 }
 
-// DeletedQueries lists the deleted queries whose history is still kept, the newest first. With an id it lists only those that had it.
+// DeletedQueries lists the deleted queries whose history is still kept, the newest first. With an id it lists only the queries that had that id.
 func (c *Client) DeletedQueries(ctx context.Context, id string) (all []api.DeletedQuery, err error) {
 	parameters := url.Values{}
 	if id != "" {

@@ -13,8 +13,8 @@ func (c *Client) Late(ctx context.Context) (late api.Late, err error) {
 	return late, err
 }
 
-// RaiseLate gives a running cluster a late_s, unless it has one that is as long, and returns what it then has. It can never be lowered.
-// If some group is slow to take it up, FromMS is 0 until [Client.Late] states it.
+// RaiseLate raises a running cluster's late_s, unless it is that long already, and returns the resulting setting. late_s can
+// never be lowered. If some group is slow to adopt the new value, FromMS is 0, and [Client.Late] reports it later.
 func (c *Client) RaiseLate(ctx context.Context, seconds int) (late api.Late, err error) {
 	err = c.call(ctx, http.MethodPost, "/v1/late", api.NewLate{LateS: seconds}, &late)
 	return late, err

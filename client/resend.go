@@ -31,7 +31,7 @@ type attempt struct {
 	*submission
 	indexes        []int32
 	oldest, newest int64 // of its readings' times
-	priority       int64 // among those that wait; the least goes first
+	priority       int64 // among waiting attempts; the lowest goes first
 
 	tries     int          // how many attempts came before it
 	charged   bool         // to the retry budget

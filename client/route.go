@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// A route is some stations, in order of preference, and the attempts that wait for them. A sender has one to the stations that it was
-// given, and one for each writer. They share little, so a group that is down holds up only its own readings. The sender's lock guards them all.
+// A route is a list of stations, in order of preference, with the attempts that wait to be sent to them. A
+// sender has one route to the stations that it was given, and one to each group's writer. Routes share little,
+// so a group that is down holds up only its own readings. The sender's lock guards all routes.
 type route struct {
 	*Sender
 	cluster string // of which its stations must be, if set
@@ -14,14 +15,14 @@ type route struct {
 	links       []*stationLink
 	scout       scout
 	budget      retryBudget
-	uplinkLimit int           // that of the uplink which was last fitted
+	uplinkLimit int           // the limit of the uplink that was last adjusted
 	waiting     []*attempt    // for a station, for their pause to end, for room in a window, or for the budget
-	polledAt    time.Time     // when those were last looked at
-	lastPoll    time.Duration // how long that took
+	polledAt    time.Time     // when the waiting attempts were last checked
+	lastPoll    time.Duration // how long the check took
 	timerSet    bool
 }
 
-// setStations keeps the streams to those that stay. What the others had not acknowledged is sent again.
+// setStations replaces the route's stations, and keeps the streams to stations that stay. Whatever a removed station had not acknowledged is sent again.
 func (r *route) setStations(urls []string) {
 	if slices.EqualFunc(r.links, urls, func(l *stationLink, url string) bool { return l.url == url }) {
 		return
@@ -47,7 +48,7 @@ func (r *route) setStations(urls []string) {
 	}
 }
 
-// allRoutes yields the sender's own route, and those of the present writers.
+// allRoutes yields the route to each current writer, and then the route to the stations that the caller named.
 func (s *Sender) allRoutes(yield func(*route) bool) {
 	for _, r := range s.byWriter {
 		if !yield(r) {

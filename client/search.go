@@ -16,8 +16,8 @@ type Search struct {
 	BBox  *[4]float64 // west, south, east, north
 	Limit int
 
-	Queries  []string // only these
-	Segments []string // only these, of the queries that are on a network
+	Queries  []string // only the queries with these ids
+	Segments []string // only these segments, for queries on a network
 
 	Selector string // that a query's labels must match, such as road=~primary|trunk
 	Order    string // of a ranking: api.ByDelay, the default, or api.ByShareOfLimit

@@ -22,9 +22,9 @@ import (
 // however often and wherever it is sent. A Sender is safe for concurrent use.
 //
 // It uses the first of its stations that works. In a data centre, a busy sender sends each reading to the station that saves it instead,
-// if it can reach that. It is careful not to add to an overload: resends draw on a
+// if it can reach that station. It is careful not to add to an overload: resends draw on a
 // retry budget, and only live readings, whose seconds are not sealed, are sent in haste. In a city with a late_s it
-// also resends what was shed, behind the live readings, for as long as that can still be saved. docs/ingest.md has the rules.
+// also resends what was shed, behind the live readings, for as long as it can still be saved. docs/ingest.md has the rules.
 type Sender struct {
 	options   SendOptions
 	ctx       context.Context // of the dials; it ends with Close
@@ -37,7 +37,7 @@ type Sender struct {
 	own *route // to the stations that the caller has named
 	routing
 	times        schedule.Schedule // the city's, as far as stations have told of them
-	askedAt      time.Time         // for those
+	askedAt      time.Time         // when a station was last asked for the schedule
 	held         list.List         // the unsettled submissions of Submit, oldest first
 	heldReadings int
 	resent       uint64

@@ -19,9 +19,9 @@ const (
 	// For this long after a station has shed a part of a batch, it is taken to be busy rather than broken. Another station
 	// would have to forward the same readings to the same groups, which costs more just when there is no room.
 	busySpan = 5 * time.Second
-	// If this many are avoided, the trouble is one that they share, and a scout is tried in place of the next.
+	// Once mostAvoided stations are avoided, they probably share one trouble, so a scout is tried instead of the next station.
 	mostAvoided = 3
-	// So many stations that refuse a token speak for all, unless one has taken it.
+	// A token counts as invalid once mostRefusals stations have refused it, unless some station has accepted it.
 	mostRefusals = 5
 )
 

@@ -20,7 +20,7 @@ type Trip struct {
 	Via                 []string
 }
 
-// pathOnNetwork leaves out the parameters that are empty, and those of a period that is nil.
+// pathOnNetwork returns the URL path of a request about a query's network. Empty parameters are left out, and the period may be nil.
 func pathOnNetwork(query, what string, v url.Values, p *api.Period) string {
 	if p != nil {
 		for name, value := range map[string]any{"from_ms": p.FromMS, "to_ms": p.ToMS, "step_s": p.StepS, "group_by": p.GroupBy, "days": p.Days, "hours": p.Hours, "tz": p.TZ, "partial": p.Partial} {
@@ -65,8 +65,8 @@ func (c *Client) Reliability(ctx context.Context, t Trip, p api.Period) (r api.R
 	return r, err
 }
 
-// Bottlenecks ranks those of a query's network: the newest if the period is nil, which otherwise has no steps.
-// The search chooses segments by their Text, BBox and Selector.
+// Bottlenecks ranks the bottlenecks on a query's network: the current ones if the period is nil, and otherwise over the
+// whole period, which must have no steps. The search chooses segments by their Text, BBox and Selector.
 func (c *Client) Bottlenecks(ctx context.Context, query string, s Search, p *api.Period) (list api.Bottlenecks, err error) {
 	err = c.callWithin(ctx, c.options.Timeout+historyTimeout, http.MethodGet, pathOnNetwork(query, "bottlenecks", s.values(), p), nil, &list)
 	return list, err

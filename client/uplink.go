@@ -20,13 +20,12 @@ const (
 	cautiousGrowth, cautionSpan = 1.1, 5 * time.Second
 )
 
-// An uplink keeps a backlog within what one stream's path carries. Live readings would otherwise queue behind it, and on a narrow
-// path no batch would arrive before the stream's timeout. A backlogWindow cannot see to that: an ack may be slow because a group
-// is down, and sending less would then only lose the other groups' readings. So the path is timed with pings, which a station
-// answers as soon as it has read them.
+// An uplink limits the backlog in flight to what one stream's network path carries. Live readings would otherwise queue behind the backlog, and on a
+// narrow path no batch would arrive before the stream's timeout. A backlogWindow cannot do this job: an ack may be slow because a group is down, and
+// sending less would then only lose the other groups' readings. So the path is timed with pings, which a station answers as soon as it has read them.
 type uplink struct {
 	limit         int           // on the backlog that is on the way; 0 until the stream is used
-	sent, arrived tally         // so far, and of those what the station is known to have read
+	sent, arrived tally         // all that was sent, and the part that the station is known to have read
 	pinged        int           // how much of the backlog was sent before the last ping
 	full          bool          // an attempt waits for room
 	roundTrip     time.Duration // the least that the handshake or any ping has taken

@@ -25,7 +25,7 @@ const (
 	forgetAfterMS = 9 * 3600 * 1000
 	// Thousands of connections at once would overflow a gateway's queue, and time out together.
 	maxMoving = 256
-	// So many positions fit in a request, with ids of 200 bytes.
+	// maxPositions is how many queries' positions fit in one request, with ids of 200 bytes.
 	maxPositions = 1 << 16
 )
 
@@ -40,7 +40,8 @@ type WatchOptions struct {
 	// Selector, in place of Queries, follows each query for as long as its labels match.
 	Selector string
 
-	// These, and Selector, choose among the segments of the queries that are on a network. Without Queries, they leave out all others.
+	// Segments, BBox, Search and Selector choose among the segments of queries on a network. Without
+	// Queries, setting one of the first three leaves out every query that is on no network.
 	Segments []string
 	BBox     *[4]float64 // west, south, east, north
 	Search   string      // words that a segment's name or id must contain
@@ -245,7 +246,7 @@ func (s *Subscription) reconnect() error {
 	return s.ctx.Err()
 }
 
-// tryNext waits its turn, and tries the next gateway. The first try goes to one that has meanwhile served the client, if there is one.
+// tryNext waits for its turn to connect, and tries the next gateway. The first try goes to a gateway that has served the client meanwhile, if any has.
 func (s *Subscription) tryNext(limit time.Duration, first bool) error {
 	c := s.client
 	select {

@@ -24,8 +24,8 @@ const (
 	// It asks again after writersLast, or after noWritersLast if the station named none.
 	writersLast, noWritersLast = 2 * time.Second, time.Minute
 	mostWritersBytes           = 512 * city.MaxShards
-	// After a writer and its backup, a route has so many stations that are near. It then has so many from all over the city, since a whole
-	// district may be down while its groups have moved elsewhere.
+	// After a writer and its backup, a route lists standIns nearby stations. Then come farStandIns stations from
+	// all over the city, since a whole district may be down while its groups have moved elsewhere.
 	standIns, farStandIns = 4, 4
 )
 
@@ -34,7 +34,7 @@ type routing struct {
 	byWriter map[string]*route // by its first URL
 	known    *places           // the same as the sender's places, once those are set
 
-	told         bool // by SetCity, so that it need not ask
+	told         bool // SetCity was called, so the sender need not ask
 	asking       bool
 	askAt        time.Time
 	given        int // readings

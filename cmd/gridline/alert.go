@@ -144,12 +144,13 @@ func (c *alertAddCommand) isBelow() bool {
 	return cmp.Or(c.Below, c.BelowShareOfLimit, c.BelowShareOfUsual) != nil
 }
 
-// holdS is by default shorter than a query's default window for slow traffic, or a bus that seldom reports could never outlast it.
+// holdS returns how long the condition must last. For slow traffic the default is shorter than a
+// query's default window, or a bus that seldom reports could never outlast the hold.
 func (c *alertAddCommand) holdS() int {
 	switch {
 	case c.Hold != nil:
 		return int(*c.Hold)
-	case c.Bottleneck: // It has lasted, or it would not be one.
+	case c.Bottleneck: // Only a queue that has lasted counts as a bottleneck.
 		return 0
 	case c.isBelow():
 		return 50

@@ -80,7 +80,7 @@ func (c *queryAskCommand) Run(ctx context.Context, line *kong.Context, apiClient
 	return c.say(a, "%s to %s  %s", timeOfDay(a.StartMS), timeOfDay(a.EndMS), c.describe(&a))
 }
 
-// checkFlags refuses those that would be ignored.
+// checkFlags refuses flags that would be ignored.
 func (c *queryAskCommand) checkFlags(line *kong.Context) error {
 	for _, given := range line.Path {
 		switch f := given.Flag; {

@@ -52,7 +52,7 @@ func (c *banCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	return c.say(map[string]any{"node": c.Node, "state": "banned", "groups": groups}, "%s is banned. %s\n%s", c.Node, advice, older)
 }
 
-// groupsEverSeating lists the groups that take frames from a station: those of which it is a member or a former member.
+// groupsEverSeating lists the groups of which a station is or was a member, and which therefore accept frames from it.
 func groupsEverSeating(station string, all []api.GroupStatus) []int32 {
 	groups := []int32{}
 	for _, g := range all {

@@ -140,7 +140,7 @@ func keepLease(ctx context.Context, bridge *gtfs.Bridge, source string, leases *
 	}
 }
 
-// senders returns one for new readings, and one for the backlog.
+// senders returns a sender for new readings, a sender for the backlog, and the source's leases.
 func (c *gtfsCommand) senders(ctx context.Context) (_, _ *client.Sender, _ *load.Leases, _ error) {
 	if len(c.Station) > 0 {
 		options, err := c.Credentials()
@@ -162,7 +162,7 @@ func (c *gtfsCommand) senders(ctx context.Context) (_, _ *client.Sender, _ *load
 	if err == nil {
 		go load.FollowCity(ctx, options, func(c api.City) {
 			stations := load.Joined(load.URLsOf(c))
-			_, _ = sender.SetStations(stations), resender.SetStations(stations) // with none, they keep the old ones
+			_, _ = sender.SetStations(stations), resender.SetStations(stations) // given no stations, the senders keep their old list
 			leases.SetStations(stations)
 		})
 	}

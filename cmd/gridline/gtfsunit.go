@@ -55,7 +55,7 @@ func adviceOn(m gtfs.Measurement) (finding, flags string) {
 		return "Too few vehicles drove to show the unit. The standard's is mps, but many feeds have kmh or mph, so ask the agency.", "--speed-unit UNIT"
 	}
 	finding = fmt.Sprintf("In %d steps, the stated speeds were %.2f times the metres a second that the vehicles covered in a straight line.", m.Steps, m.Ratio)
-	const bends = 1.05 // by which a way is usually longer than that
+	const bends = 1.05 // the factor by which a road is usually longer than the straight line
 	for _, unit := range []struct {
 		name, says string
 		perMPS     float64

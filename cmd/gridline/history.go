@@ -116,7 +116,7 @@ type requestPart struct {
 	before int // steps
 }
 
-// eachSelected takes the request's answers, and visits those of the steps that have any selected bin.
+// eachSelected visits the request's answers, skipping steps in which the period selects no bin.
 func (r *requestPart) eachSelected(answers []api.Answer, visit func(*step)) {
 	var s step
 	for i := range answers {
@@ -223,7 +223,7 @@ func equalSteps(start time.Time, toMS, stepS int64) (lengthS, endMS int64) {
 // unwrittenFor is how long after its end a bin may not be there yet.
 const unwrittenFor = 10 * time.Second
 
-// request moves the period's start back to that of a step, and its end to that of the last whole one.
+// request builds the API request. It moves the period's start back to the start of a step, and its end to the end of the last whole step.
 func (f *periodFlags) request(from, to flags.LocalTime, binS int64) (r api.HistoryRequest, err error) {
 	zone, err := f.zone()
 	if err != nil {
@@ -241,7 +241,7 @@ func (f *periodFlags) request(from, to flags.LocalTime, binS int64) (r api.Histo
 		first -= (first + int64(offset)) % unit
 	}
 	if _, offsetAtEnd := to.In(zone).Zone(); offsetAtEnd > offset && unit > int64(offsetAtEnd-offset) {
-		// The clocks went forward, so the last step ends that much later than they say.
+		// The clocks went forward, so the last step ends later, by the size of the jump, than they show.
 		if longer := end + int64(offsetAtEnd-offset); (longer-first)%unit == 0 {
 			end = longer
 		}

@@ -77,10 +77,10 @@ func (c *calendar) parts(row *comparison, side *api.Answer, steps []step) (parts
 	return parts
 }
 
-// ruleOutChance reads the parts of the rows whose difference may be chance, and gives those their last verdict.
+// ruleOutChance gives a final verdict to each row whose difference may be chance, by reading both periods again in shorter parts.
 func (c *historyCompareCommand) ruleOutChance(ctx context.Context, apiClient *client.Client, cal *calendar, rows []comparison) error {
 	var place api.Registered
-	var read map[flags.Duration]*[2][]step // of that place, before and after
+	var read map[flags.Duration]*[2][]step // the current place's steps, before and after, by step length
 	for i := range rows {
 		row := &rows[i]
 		if row.Verdict != change.Chance {
@@ -97,7 +97,7 @@ func (c *historyCompareCommand) ruleOutChance(ctx context.Context, apiClient *cl
 		steps := read[finer.Step]
 		if steps == nil {
 			steps, finer.Percentiles = new([2][]step), nil
-			for _, v := range row.Before.Values { // The query's own may have changed meanwhile.
+			for _, v := range row.Before.Values { // The query's own percentiles may have changed meanwhile.
 				finer.Percentiles = append(finer.Percentiles, percentile(100*v.Quantile))
 			}
 			first, last := &rows[0], &rows[len(rows)-1]

@@ -182,7 +182,8 @@ func (f *periodFlags) checkPairs(before, after []step) error {
 	return nil
 }
 
-// compare gives a row for each percentile. A standstill has one row: its percentiles are those of the few vehicles that moved, or there are none.
+// compare returns a row for each percentile. A standstill gets a single row, since its
+// percentiles describe only the few vehicles that moved, if any did.
 func (c *calendar) compare(before, after *step) (rows []comparison) {
 	row := comparison{Query: before.Query, Segment: before.Segment, Step: before.number, Before: before.Answer, After: after.Answer}
 	if before.Count == 0 || after.Count == 0 {

@@ -18,8 +18,8 @@ var errNoQuery = errors.New("no query that keeps history")
 // A finder is Client.FindQueries or Client.FindPlaces.
 type finder func(context.Context, client.Search) (api.QueryList, error)
 
-// matchingQueries returns the queries or segments that keep history, and match a search and one of the patterns.
-// A * in a pattern stands for any text. Each pattern's queries are in the order in which they were registered, which for a route is that of its stops.
+// matchingQueries returns the queries or segments that keep history, and match a search and one of the patterns. A * in a pattern stands for any
+// text. Each pattern's queries are in the order in which they were registered, which for a bus route is the order of its stops.
 func matchingQueries(ctx context.Context, find finder, patterns []string, search client.Search) (queries []api.Registered, _ error) {
 	taken, words, labelled := map[string]bool{}, search.Text, search.Selector
 	for _, pattern := range patterns {
@@ -29,7 +29,7 @@ func matchingQueries(ctx context.Context, find finder, patterns []string, search
 			return nil, err
 		}
 		id := regexp.MustCompile("^" + strings.ReplaceAll(regexp.QuoteMeta(pattern), `\*`, ".*") + "$")
-		// A registered query has History set only if it keeps none.
+		// A registered query has History set only if it keeps no history.
 		found := slices.DeleteFunc(list.Queries, func(q api.Registered) bool {
 			return q.History != nil || !id.MatchString(q.ID) && (q.Segment == "" || !id.MatchString(q.Segment))
 		})

@@ -64,7 +64,7 @@ func (c *machineRemoveCommand) Run(ctx context.Context, apiClient *client.Client
 	return c.say(map[string]any{"machines": c.Hosts, "state": "removed"}, "Removed %s.", strings.Join(c.Hosts, ", "))
 }
 
-// nodes returns those of the machines.
+// nodes returns the nodes that run on the command's machines.
 func (c *machineRemoveCommand) nodes(ctx context.Context, apiClient *client.Client) ([]api.NodeStatus, error) {
 	s, err := apiClient.Status(ctx)
 	if err == nil && s.Leader == "" {
@@ -118,7 +118,7 @@ func namesOf(nodes []api.NodeStatus, roles ...view.Role) (names []string) {
 	return names
 }
 
-// removeNodes begins the removal of the nodes of some roles. If one is refused, it gives the others their work again.
+// removeNodes starts to remove the nodes with the given roles. If one removal is refused, it undoes the removals that it has begun.
 func removeNodes(ctx context.Context, apiClient *client.Client, nodes []api.NodeStatus, roles ...view.Role) error {
 	var begun []string
 	for _, n := range nodes {

@@ -69,7 +69,7 @@ func (b *box) degrees() *[4]float64 {
 // query returns what the flags ask, and the features if the area is a collection.
 func (f *questionFlags) query(ctx context.Context, c *client.Client) (q api.Query, features []api.Feature, err error) {
 	q = api.Query{WidthM: f.Width, WindowS: int(f.Window), Epsilon: f.Epsilon, MinCount: f.MinCount}
-	q.MinSpeedMPS = hundredths(f.toMPS(f.MinSpeed)) // as readings are saved, so that those at exactly this speed count
+	q.MinSpeedMPS = hundredths(f.toMPS(f.MinSpeed)) // rounded as readings are, so that a reading at exactly this speed counts
 	q.Measures = f.measures(f.unitFlag)
 	q.Quantiles = quantilesOf(f.Percentiles)
 	if f.Patience != nil {
@@ -91,7 +91,7 @@ func (f *questionFlags) query(ctx context.Context, c *client.Client) (q api.Quer
 	return q, features, err
 }
 
-// readArea returns a file's only area, if it has but one, and its features if it is a collection.
+// readArea reads a GeoJSON file. It returns the file's area if there is just one, and the features if the file is a collection.
 func readArea(path string) (api.Feature, []api.Feature, error) {
 	text, err := os.ReadFile(path)
 	if path == "-" {

@@ -2,7 +2,7 @@ package main
 
 import "github.com/gridline/gridline/internal/platform/process"
 
-// The parser calls these before the command runs.
+// The command-line parser calls the following methods before the command runs.
 
 func (*mergerCommand) AfterApply() error  { process.Exec("", false); return nil }
 func (*gatewayCommand) AfterApply() error { process.Exec("", false); return nil }

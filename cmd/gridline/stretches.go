@@ -20,7 +20,7 @@ import (
 	"github.com/gridline/gridline/internal/streets"
 )
 
-// roadFlags are those of the commands that watch many stretches of road.
+// roadFlags are shared by the commands that watch many stretches of road.
 type roadFlags struct {
 	Percentiles []percentile   `short:"p" default:"50,85" help:"Percentiles, each from 0 to 100."`
 	Window      flags.Duration `short:"w" default:"5m" help:"Length of the window."`

@@ -53,7 +53,7 @@ const (
 	ofTime                          // Unix milliseconds
 	ofWhole                         // the number itself
 	ofThousandths                   // of a number
-	ofShape                         // an index into texts, of Well-Known Binary; only Parquet has these
+	ofShape                         // an index into texts, of a shape in Well-Known Binary; only Parquet has such columns
 )
 
 // newRow begins another row.

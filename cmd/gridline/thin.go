@@ -8,7 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/track"
 )
 
-// thinFlag is that of the commands that take a feed.
+// thinFlag is shared by the commands that take a feed.
 type thinFlag struct {
 	Thin time.Duration `placeholder:"INTERVAL" help:"Keep one reading of each vehicle in each such interval, so that those which report often do not outweigh the others."`
 }

@@ -49,7 +49,7 @@ func reportTrouble(ctx context.Context, running *cluster.Cluster, out io.Writer)
 type troubleLog struct {
 	out     io.Writer
 	stopped map[string]bool
-	said    map[string]string // by subject, without numbers, since those count down
+	said    map[string]string // the last text about each subject, without its numbers, which count down
 }
 
 var numbers = regexp.MustCompile(`\d+`)

@@ -113,7 +113,7 @@ func (c *upCommand) mayReplace(ctx context.Context) bool {
 	}
 }
 
-// streetsOf checks the streets file beside a city file, and returns its path. That is empty if there is none.
+// streetsOf checks the streets file beside a city file, and returns its path, or "" if there is no such file.
 func streetsOf(cityFile string) (string, error) {
 	path := streets.FileOf(cityFile)
 	_, err := streets.Load(path)

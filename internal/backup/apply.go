@@ -18,8 +18,8 @@ import (
 
 const editsAtOnce = 4
 
-// Apply takes the plan's steps, and lists those that the cluster refused. Any other failure stops it.
-// Nothing is deleted in order to be made again, so wherever it stops, only what the plan deletes is gone.
+// Apply runs the plan's steps, and lists the steps that the cluster refused. Any other failure stops it. Nothing is
+// deleted in order to be made again, so wherever Apply stops, only what the plan deletes is gone.
 func (p *Plan) Apply(ctx context.Context, apiClient *client.Client) (refused []string, err error) {
 	a := newApplier(p, apiClient)
 	err = a.run(ctx)
@@ -130,7 +130,7 @@ func (a *applier) takeBatch(ctx context.Context, steps []Step) error {
 		case err == nil:
 		case status/100 != 4 || status == http.StatusUnauthorized || status == http.StatusForbidden && steps[0].Kind == queryKind:
 			return err
-		case len(steps) > 1: // the token may not send so many
+		case len(steps) > 1: // the batch may be larger than the token is allowed
 			if err := a.takeBatch(ctx, steps[:len(steps)/2]); err != nil {
 				return err
 			}

@@ -58,7 +58,8 @@ type Backup struct {
 	read bodies // as Parse found them
 }
 
-// Take returns all that had been acknowledged when it was called. It fails if no coordinator leads, since it could then miss some.
+// Take returns a backup of everything that had been acknowledged when it was called. It
+// fails if no coordinator leads, since the backup could then be stale.
 func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 	status, err := apiClient.Status(ctx)
 	if err != nil {
@@ -297,7 +298,7 @@ func (f *Folder) roundGraces(firstMS int) (rounded int) {
 	return rounded
 }
 
-// restoreLate asks for a raise only if the cluster needs one, since that takes the right to administer.
+// restoreLate raises late_s only if the cluster's is too short, since a raise needs an administrator's token.
 func (b *Backup) restoreLate(ctx context.Context, apiClient *client.Client, r *Result) error {
 	city, err := apiClient.City(ctx)
 	if err != nil {

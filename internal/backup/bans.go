@@ -10,8 +10,8 @@ import (
 	"github.com/gridline/gridline/client"
 )
 
-// restoreBans sets those that another cluster lacks. The backup's own may have lifted them since, or lost them with a snapshot.
-// A ban stops a station, so that choice is the operator's.
+// restoreBans restores the backup's bans in a different cluster. In the backup's own cluster it only notes a missing ban, which
+// may have been lifted on purpose or lost with a snapshot. A ban stops a station, so the operator must decide.
 func (a *restorer) restoreBans(ctx context.Context) error {
 	if len(a.Banned) == 0 {
 		return nil

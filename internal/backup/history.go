@@ -120,7 +120,7 @@ func (a *restorer) unlessRefused(err error) error {
 	return nil
 }
 
-// giveHistories gives the restored queries the bins of those that were backed up.
+// giveHistories gives each restored query the bins of the backed-up query that it replaces.
 func (a *restorer) giveHistories(ctx context.Context) error {
 	const queriesAtOnce = 10_000
 	if a.NoHistory {
@@ -143,7 +143,8 @@ func (a *restorer) giveHistories(ctx context.Context) error {
 	return nil
 }
 
-// continuedQueries returns the restored queries that count what a backed-up one did. Each history has one: the query with its id, if there is one.
+// continuedQueries returns the restored queries that count the same readings as a backed-up query
+// did. Each history goes to one query, preferably the query with the same id.
 func (a *restorer) continuedQueries(ctx context.Context) (continued []api.ContinuedQuery, _ error) {
 	same, err := a.sameCluster(ctx)
 	if err != nil {

@@ -10,8 +10,8 @@ import (
 	"github.com/gridline/gridline/client"
 )
 
-// restoreMasks sets those that the backup's own cluster lacks, as after a snapshot. Another cluster gets them with the history.
-// One that was lifted on purpose looks the same, but a mask destroys nothing, while its loss gives wrong answers.
+// restoreMasks sets the backup's masks again if its own cluster lacks them, as after a restored snapshot. A different cluster gets them with the
+// history. A mask that was lifted on purpose looks the same as a lost mask, but setting a mask destroys nothing, while losing one gives wrong answers.
 func (a *restorer) restoreMasks(ctx context.Context) error {
 	if len(a.Masks) == 0 {
 		return nil

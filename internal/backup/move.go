@@ -75,10 +75,10 @@ func (a *applier) moveTogether(ctx context.Context, queries []Step, moves map[st
 	return a.undo(ctx, moved, narrowing)
 }
 
-// selected returns those of some queries that a rule's selector matches now, and that are to have what the rule is on.
+// selected returns the ids of the given queries that a rule's selector matches now, and that will still answer with the figure that the rule tests.
 func (p *Plan) selected(r *api.Rule, queries []Step) (ids []string) {
 	selector, err := labels.ParseSavedSelector(r.Selector)
-	if r.Selector == "" || err != nil { // The cluster says what is wrong with it.
+	if r.Selector == "" || err != nil { // The cluster reports the invalid selector when the rule is applied.
 		return nil
 	}
 	for _, s := range queries {

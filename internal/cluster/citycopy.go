@@ -36,7 +36,7 @@ func (c *Cluster) saveCity(wanted *city.City) error {
 	return saveChecksum(path)
 }
 
-// loadCopy believes a copy that has no checksum, as those of releases before 0.9.0 do not.
+// loadCopy loads a node's copy of the city file, and verifies its checksum. Releases before 0.9.0 wrote no checksum, so a copy without one is trusted.
 func loadCopy(path string) (*city.City, error) {
 	found, err := checksumOf(path)
 	if err != nil {

@@ -205,8 +205,8 @@ func (b *nodeBuilder) complete(n *Node, binary string) {
 	}
 }
 
-// machineFlags make each launch of a single-machine cluster count as a boot, wherever its folder has been moved.
-// No earlier node runs in that folder, and those of a copy have coordinators of their own.
+// machineFlags returns the flags that identify the machine. Each launch of a single-machine cluster counts as a reboot, wherever its folder
+// has been moved: no earlier node still runs in that folder, and the nodes of a copied folder have coordinators of their own.
 func (b *nodeBuilder) machineFlags() (flags []string) {
 	if b.Part == nil {
 		return []string{"--machine-id", "local", "--boot-id", b.launch}

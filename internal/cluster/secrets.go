@@ -14,8 +14,8 @@ import (
 // secretsDir is beside the nodes' folders, so that a node whose own has been emptied can still start.
 const secretsDir = "secrets"
 
-// Security says how the nodes authenticate clients and each other. A single-machine cluster
-// makes its own secrets, and keeps them. A Part has only those that it is given.
+// Security says how the nodes authenticate clients and each other. A single-machine cluster makes
+// its own secrets, and keeps them. A Part has only the secrets that it is given.
 type Security struct {
 	TLS      bool // for a single-machine cluster; one that was made with it keeps it
 	NoTokens bool // for a single-machine cluster: let everybody do everything
@@ -24,7 +24,7 @@ type Security struct {
 	Insecure bool          // let nodes listen beyond loopback without TLS or tokens
 }
 
-// prepareSecrets makes a single-machine cluster's secrets, or looks at those that a Part was given.
+// prepareSecrets makes a single-machine cluster's secrets, or checks the secrets that a Part was given.
 func (c *Config) prepareSecrets() error {
 	if c.Part != nil {
 		c.TLS = c.Secrets != "" && c.Secrets.HasCA()

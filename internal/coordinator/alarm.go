@@ -22,12 +22,12 @@ import (
 //
 // The leader then commits the alarm, and no leader serves again. A leader that has merely been deposed fails to commit it.
 
-// An alarm watches for a store that has gone back.
+// An alarm detects that the coordinators' store has been rolled back, as by restoring a snapshot.
 type alarm struct {
 	reason   string
 	term     uint32             // signs this leader's revisions; never 0
 	heard    map[string]bool    // the mergers and gateways that have called
-	stations map[string]dissent // those that have seen a revision which the store lacks
+	stations map[string]dissent // stations that have seen a revision which the store lacks
 }
 
 type dissent struct {

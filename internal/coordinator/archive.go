@@ -72,7 +72,7 @@ func (l *leader) archiveAskedBy(now node.Now, m *nodes.Member) *view.Archive {
 	return nil
 }
 
-// archiveDifference says in a sentence that a coordinator's settings are not those in force, if they are not.
+// archiveDifference returns a warning if a coordinator's archive settings differ from the settings in force, and otherwise "".
 func (l *leader) archiveDifference(now node.Now, m *nodes.Member) string {
 	asked, is := l.archiveAskedBy(now, m), l.state.View.Cluster.Archive
 	if asked == nil || !l.state.Bootstrapped() || asked.Days == is.Days && asked.MinCount == is.MinCount {

@@ -21,7 +21,8 @@ import (
 // A note adds an entry to the audit log.
 type note func(action, detail string, subjects ...string)
 
-// serveAndAudit is serve, and logs what that changes. A request that is repeated changes no query or record, so those are logged once.
+// serveAndAudit serves a request, and writes what it changed to the audit log. A
+// repeated request changes no query or record, so each change is logged once.
 func (l *leader) serveAndAudit(now node.Now, b *state.Batch, r *control.Request) *control.Reply {
 	if !r.Writes() {
 		return l.serve(now, b, r)

@@ -73,7 +73,7 @@ type Config struct {
 	Roster    etcd.Roster       // may be nil
 
 	FirstCluster bool   // an operator has said that the city has had no other
-	Dir          string // where Run looks for that
+	Dir          string // the folder in which Run looks for that statement
 	Memory       int    // bytes; 0 if it is not known
 
 	Plan           plan.Settings

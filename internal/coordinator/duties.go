@@ -29,7 +29,8 @@ func (l *leader) tendDuties(now node.Now, b *state.Batch) {
 	}
 }
 
-// fittestGateway returns the one that has heard the mergers for longest, or nil. For the compactor's duty, one with a working store comes first.
+// fittestGateway returns the gateway that has been in touch with the mergers for longest, or nil.
+// For the compactor's duty, a gateway whose history store works is preferred.
 func (l *leader) fittestGateway(now node.Now, duty view.Duty) (best *nodes.Member) {
 	for _, m := range l.registry.Central {
 		switch {

@@ -150,7 +150,8 @@ func moveLead(v *view.View, lead *view.Lead, all, to reading.Second, reports []w
 	return true
 }
 
-// written returns how far, by some measure, every territory of some layout has been written by one of its mergers, and the reports of those.
+// written returns the second before which history has been written, by the given measure, in every territory of the best
+// layout. For each territory the further of its mergers counts, and reports has those mergers' reports.
 func (lm *layoutManager) written(measure func(*wire.Written) reading.Second) (before reading.Second, reports []wire.Written) {
 	for _, id := range slices.Sorted(maps.Keys(lm.View.Layouts)) {
 		territories := lm.View.Layouts[id].Territories

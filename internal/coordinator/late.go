@@ -12,7 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// raiseLate gives the cluster a late_s, unless it has one that is as long.
+// raiseLate raises the cluster's late_s, unless it is that long already.
 func (l *leader) raiseLate(now node.Now, b *state.Batch, late reading.Second) *control.Failure {
 	if late > schedule.MaxDelay {
 		return control.ErrInvalid.WithDetail("late_s can be at most %d", schedule.MaxDelay)
@@ -23,7 +23,7 @@ func (l *leader) raiseLate(now node.Now, b *state.Batch, late reading.Second) *c
 		return nil
 	}
 	millis, known := l.catalog.StationTime(now)
-	if !known { // A wrong clock could put its beginning off for good.
+	if !known { // With a wrong clock, the raise could be dated so far ahead that it never began.
 		return control.ErrUnavailable.WithDetail("too few stations have confirmed the time")
 	}
 	added := view.AddedGraces{GracesMS: []int{graceMS}, From: reading.SecondOf(millis) + view.GraceNotice}

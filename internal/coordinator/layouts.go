@@ -47,7 +47,7 @@ func (lm *layoutManager) latest() (id int64, _ view.Layout) {
 	return id, lm.View.Layouts[id]
 }
 
-// usableMergers are those that are alive, or have a territory and may soon be back.
+// usableMergers returns the mergers that are alive, or that have a territory and may soon be back.
 func (lm *layoutManager) usableMergers(now node.Now) (usable []view.Node) {
 	_, newest := lm.latest()
 	for _, m := range lm.Registry.All {
@@ -92,7 +92,7 @@ func (lm *layoutManager) reconcile(now node.Now, b *state.Batch) {
 	}
 }
 
-// homesServed counts those whose territory in a layout has a merger that is up.
+// homesServed counts the groups whose territory in the layout has a live merger.
 func (lm *layoutManager) homesServed(now node.Now, id int64) (homes int) {
 	isUp := func(name string) bool { return lm.Registry.ByName[name] != nil && lm.Registry.ByName[name].Alive(now) }
 	for _, t := range lm.View.Layouts[id].Territories {
@@ -123,7 +123,7 @@ func (lm *layoutManager) recordProgress(now node.Now, m *nodes.Member, load *wir
 	lm.progress[m.Name], lm.writtenBy[m.Name] = caughtUp, written
 }
 
-// anyCramped reports whether some territory of a layout has mergers that are up, and all of those are cramped.
+// anyCramped reports whether the layout has a territory whose live mergers, of which it must have one, are all short of memory.
 func (lm *layoutManager) anyCramped(now node.Now, id int64) bool {
 	return slices.ContainsFunc(lm.View.Layouts[id].Territories, func(t view.Territory) (cramped bool) {
 		for _, name := range t.Mergers {

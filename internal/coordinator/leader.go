@@ -50,8 +50,8 @@ type leader struct {
 	mustConfirm bool     // the term may be over, so no view is published until a commit has succeeded
 	confirmed   node.Now // when the last successful commit was started
 
-	firstCluster      bool // some coordinator has had an operator's word for that
-	metAnotherCluster bool // a node has called with a folder of one
+	firstCluster      bool // an operator has told some coordinator that the city had no earlier cluster
+	metAnotherCluster bool // a node has called whose folder belongs to another cluster
 	ended             bool
 
 	nextTick     time.Duration

@@ -21,7 +21,7 @@ const (
 	maxDoublings = 8
 	// mendedAfter is how long a coordinator leads without being cut off before its earlier hand-overs no longer count.
 	mendedAfter = time.Minute
-	// reportsTake is how long a new term may have to wait for the first report of those that were turned away.
+	// reportsTake is how long a new term may have to wait for the first report of nodes that other coordinators have turned away.
 	reportsTake = 3 * time.Second
 )
 
@@ -29,8 +29,8 @@ const (
 type reach struct {
 	mu      sync.Mutex
 	silence backoff       // since it last heard a node
-	cut     backoff       // while it is cut off from some
-	whole   time.Duration // how long it has led since it last was
+	cut     backoff       // runs while some nodes cannot reach it
+	whole   time.Duration // how long it has led since it was last cut off
 
 	overdue atomic.Bool // a hand-over for a cut was due, and no other has led since
 }

@@ -11,7 +11,7 @@ import (
 
 // An embedded etcd keeps the list of coordinators itself, since it needs that before any row can be read.
 
-// coordinators returns those that have not been removed. It is empty if only the flags say who they are.
+// coordinators lists the coordinators that have not been removed. The list is empty if only the flags say who they are.
 func (c *Config) coordinators() (all []api.Coordinator) {
 	if c.Roster == nil {
 		return nil

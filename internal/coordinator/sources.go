@@ -17,7 +17,7 @@ import (
 // A sourceLease is what the leader has heard of a source in its own term.
 type sourceLease struct {
 	since time.Duration   // its first renewal
-	token string          // that came with that
+	token string          // the token that came with the first renewal
 	until []time.Duration // by part
 }
 
@@ -38,7 +38,8 @@ func (l *leader) renewLeases(now node.Now, renewals []lease.Renewal) {
 	}
 }
 
-// tendSources commits those that are new, and whether each is silent. Until all parts have had the time to renew, nothing changes.
+// tendSources adds new sources to the cluster's row, and records whether each source is silent. A
+// source's state does not change until all its parts have had time to renew their leases.
 func (l *leader) tendSources(now node.Now, b *state.Batch) {
 	was := cmp.Or(b.Cluster, &l.state.View.Cluster).Sources
 	all := slices.Clone(was)

@@ -17,7 +17,7 @@ import (
 // strayFor is how long such a report counts. It outlasts a try at a leader that does not answer.
 const strayFor = 2*limits.CoordinatorTimeout + time.Second
 
-// strays is what the leader has been told of those that were turned away, as the times until which that counts.
+// strays holds reports of nodes and calls that could not reach the leader and were turned away elsewhere, as the times until which each report counts.
 type strays struct {
 	nodes map[string]time.Duration
 	calls time.Duration
@@ -44,7 +44,7 @@ func (s *strays) advance(now node.Now) {
 	}
 }
 
-// CutOff reports whether this coordinator leads, and is out of the reach of all calls, or of most of the nodes of some role that are looking for it.
+// CutOff reports whether this coordinator leads but is unreachable: for all calls, or for most of the nodes of some role that are looking for it.
 func (c *Coordinator) CutOff(now node.Now) bool {
 	l := c.leader
 	if l == nil {
@@ -55,7 +55,7 @@ func (c *Coordinator) CutOff(now node.Now) bool {
 		return m.Role != view.Coordinator || m.Name == c.config.Self.Name
 	})
 	untold := len(peers) > 0 && !slices.ContainsFunc(peers, func(m *nodes.Member) bool { return m.Alive(now) })
-	missed := map[view.Role]int{} // less those that are heard
+	missed := map[view.Role]int{} // by role: the nodes that miss the leader, minus the nodes that it hears
 	for _, m := range l.registry.All {
 		switch {
 		case m.Alive(now):

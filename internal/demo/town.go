@@ -37,7 +37,7 @@ const (
 	// the stadium's stations would need to deal with the crowd alone.
 	UplinkMbit = 2.5
 
-	// TimeZone is that of the town's clocks.
+	// TimeZone is the town's time zone.
 	TimeZone = "Europe/Helsinki"
 
 	stations      = 24

@@ -30,12 +30,12 @@ func (e *Event) DescribeLacks(to *api.Answer) {
 	}
 }
 
-// Mixed reports whether the answer's road cannot be told apart from another, as a street above a tunnel cannot.
-// Nearly all readings of such a segment are close calls, and under half of those of one that only has junctions.
+// Mixed reports whether the answer's road cannot be told apart from another road, such as a street above a tunnel. Nearly all
+// readings of such a segment are close calls, against under half for a segment that merely has junctions.
 func (e *Event) Mixed() bool { return e.Query.Mixed || 3*e.Row.CloseCalls > 2*e.Answer.Count }
 
-// stated returns what may be said of the readings that one of the query's filters could not judge.
-// They are withheld like those that it counts, and with them, since they would help to work out that count.
+// stated returns the publishable number of readings that one of the query's filters could not judge. The number is withheld if it is below
+// the query's min_count, and also whenever the answer is withheld, since it would help to work out the answer's count.
 func (e *Event) stated(readings uint64, filtered bool) int64 {
 	q := e.Query
 	withheld := e.Answer.Status == answer.Withheld || readings < q.MinCount

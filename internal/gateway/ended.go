@@ -24,7 +24,8 @@ func (g *Gateway) OwesGap(sub Subscription) bool {
 	return len(newSubscriber(g, sub).missedEndings()) > 0
 }
 
-// missedEndings returns the remains of which a new subscriber has windows to read. Those of one id are in order.
+// missedEndings returns the rings of deleted queries in which a new subscriber still
+// has windows to read. Rings with the same id are in order of generation.
 func (s *Subscriber) missedEndings() (missed []*windowRing) {
 	g := s.gateway
 	if !s.sub.LastGaps || s.sub.Offset.After == 0 && len(s.sub.AfterOf) == 0 {
@@ -123,7 +124,8 @@ func (c *cursor) lastGapUntil() reading.Second {
 	}
 }
 
-// yieldTo ends the unread last gaps of the queries that match again before their new windows, whatever becomes of those later.
+// yieldTo handles queries that match the stream again. Each one's unread final gap is made to
+// end before the query's new windows, whatever becomes of those windows later.
 func (s *Subscriber) yieldTo(again map[string]*windowRing) {
 	for _, c := range s.ready[s.head:] {
 		if r := again[c.ring.ID]; r != nil && c.ring.deleted && c.yieldsAfter == 0 {
@@ -152,8 +154,8 @@ func (s *Subscriber) noteLeft(id string, at Position) {
 	s.left[id] = at
 }
 
-// leftAfter returns how far a query that matches again had been read when it left the stream. Its last gap took in the windows
-// that were waiting, and the present generation may have those too.
+// leftAfter returns how far a query that matches again had been read when it left the stream. Its final gap
+// covered the windows that were waiting then, and the present generation may have the same windows.
 func (s *Subscriber) leftAfter(r *windowRing) reading.Second {
 	if s.sub.Selector == nil || r.Changed == nil {
 		return 0

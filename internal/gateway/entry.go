@@ -39,7 +39,7 @@ const heldSize = 20
 
 var le = binary.LittleEndian
 
-// entrySize is the room that is reserved for an entry. It is that of a city-wide answer during an outage.
+// entrySize is the room that is reserved for one window's entry: enough for a city-wide answer during an outage.
 func entrySize(q *view.Query) int { return 48 + 6*len(q.Quantiles) + 8*len(q.Thresholds) }
 
 func (w entry) state() state    { return state(w[0]) }

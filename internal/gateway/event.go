@@ -274,7 +274,7 @@ func (e *Event) appendSegment(b []byte) []byte {
 	return b
 }
 
-// networkVersion is that of the map to which a segment's readings were matched.
+// networkVersion returns the version of the map to which a segment's readings were matched.
 func (e *Event) networkVersion() string {
 	if e.Step != nil {
 		return e.Step.Version
@@ -282,7 +282,7 @@ func (e *Event) networkVersion() string {
 	return e.Row.Map.Version()
 }
 
-// digestLength is that of an area's digest. A segment's is the start of its network's version.
+// digestLength is the length of an area's digest. A segment's digest is the start of its network's version.
 const digestLength = 16
 
 func appendDegrees(b []byte, units int32) []byte {

@@ -35,7 +35,7 @@ const GCPercent = 30
 // tick is how often subscriptions to mergers are renewed and overdue windows are settled.
 const tick = 200 * time.Millisecond
 
-// A Gateway is a node.Role. Its other methods, and those of its subscribers, are called as the role's are: one at a time.
+// A Gateway is a node.Role. All its methods, and its subscribers' methods, must be called one at a time.
 type Gateway struct {
 	// Memory is the bytes that queries and their answers may take, or 0 for no limit. The coordinators refuse queries beyond it.
 	Memory int
@@ -54,7 +54,7 @@ type Gateway struct {
 	rings     []*windowRing
 	listing   Listing
 	checkAt   []int64        // for each ring, a time before which none of its windows is overdue
-	maxKey    uint64         // keys only grow, so a query with a greater one has not reached this gateway yet
+	maxKey    uint64         // keys only grow, so a query with a greater key has not reached this gateway yet
 	lastMade  reading.Second // when the newest query that has reached it was made
 	orphans   orphans
 	ended     endedQueries
@@ -63,7 +63,7 @@ type Gateway struct {
 	// The view's revision when its queries last changed. An older view may show some that have been deleted.
 	queriesRevision int64
 
-	networkRings []*windowRing         // those that have tables
+	networkRings []*windowRing         // the rings of queries on a network
 	maps         map[string]*loadedMap // by version
 	run          uint64                // tells this process from an earlier one with its name
 
@@ -292,7 +292,7 @@ type State struct {
 	Counts
 	Queries     int
 	Subscribers int
-	Mergers     []string // those that it has recently received from
+	Mergers     []string // the mergers that it has recently heard from
 	Newest      reading.Second
 	Replaying   bool
 }

@@ -20,13 +20,14 @@ const (
 	chunkAnswers = 32
 )
 
-// A lane stores those of a batch's answers that are of some queries. It changes only their rings, and notes what is left for the gateway to do.
+// A lane stores a batch's answers for a subset of the queries, so that lanes can run in parallel. It
+// changes only its queries' rings, and notes what is left for the gateway to do.
 type lane struct {
 	incoming []incoming
 	unpacked answer.Answer
 
 	counts  Counts
-	ended   reading.Second // the latest that a window was due, of those that were incomplete
+	ended   reading.Second // the latest time at which an incomplete window was due
 	orphans []answer.Packed
 	woken   []wokenCursor
 }
@@ -77,7 +78,7 @@ func (g *Gateway) divide(batch []byte) []lane {
 	return g.lanes[:n]
 }
 
-// findRings finds and prefetches the rings of some answers. It leaves out those that are merely the other merger's copy of a query's last.
+// findRings finds and prefetches each answer's ring. It drops answers that are merely the other merger's copy of a query's last answer.
 func (g *Gateway) findRings(chunk []incoming) []incoming {
 	for i := range chunk {
 		chunk[i].place = g.byKey.place(chunk[i].Query)

@@ -11,7 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/quantile/area"
 )
 
-// A Listed is what a search needs of a query. These lie side by side, so a million are scanned in some milliseconds.
+// A Listed is what a search needs of a query. The rows are contiguous in memory, so a million are scanned in a few milliseconds.
 type Listed struct {
 	Query *Query
 	ID    string
@@ -101,7 +101,7 @@ func (l Listing) Where(wanted func(*Listed) bool) (queries []*Query) {
 	return queries
 }
 
-// Standing returns the rows of the standing queries, or only of those that ask for a backfill. Any goroutine may go through the result.
+// Standing returns the rows of the standing queries, or only of queries that ask for a backfill. Any goroutine may iterate over the result.
 func (g *Gateway) Standing(backfillsOnly bool) iter.Seq[*view.Query] {
 	listing := g.Listing()
 	return func(yield func(*view.Query) bool) {

@@ -12,18 +12,19 @@ import (
 	"github.com/gridline/gridline/internal/quantile/area"
 )
 
-// masks are those of all groups. Mergers apply them, but one that does not hear the coordinators goes on counting the masked seconds.
+// masks holds all groups' masks. Mergers apply masks, but a merger that does not hear the
+// coordinators goes on counting the masked seconds, so the gateway checks too.
 type masks struct {
 	byGroup map[city.StationID]view.Masks
 	changes int
-	reaches map[city.StationID]*reach // those that have been needed since any group changed
+	reaches map[city.StationID]*reach // a cache, cleared when any group changes
 
 	// From the best informed merger, since the gateway may not hear the coordinators either.
 	heard        []view.SecondRange
 	heardChanges int
 }
 
-// A reach is where a group may have saved readings: in the shards that it has ever had, and in those of each home that has ever lent it slots.
+// A reach is where a group may have saved readings: in every shard that it has ever had, and in the shards of each home that has ever lent it slots.
 type reach struct {
 	homes   map[city.StationID]bool
 	box     grid.Box

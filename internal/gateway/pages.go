@@ -33,10 +33,10 @@ func (p *pages) at(window uint64) entry {
 	return page[int(window&(1<<p.shift-1))*size:][:size]
 }
 
-// room returns an entry for writing, with at least so many bytes. It may move the page's other entries.
+// room returns a window's entry for writing, with at least size bytes. It may move the page's other entries.
 func (p *pages) room(window uint64, size int) entry {
 	if page := p.page(window); len(*page)>>p.shift < size {
-		wider := slices.Grow([]byte(nil), (size+1)<<p.shift) // with a byte to spare, and those that the allocator rounds up by
+		wider := slices.Grow([]byte(nil), (size+1)<<p.shift) // with a byte to spare, and whatever the allocator rounds up by
 		old, size := len(*page)>>p.shift, cap(wider)>>p.shift
 		wider = wider[:size<<p.shift]
 		for i := 0; i*old < len(*page); i++ {

@@ -72,7 +72,7 @@ func (p Place) LimitMPS() float64 {
 	return p.Map.Limit(p.Segment, p.Query.Classes).MPS()
 }
 
-// Labels are those of the query. A segment also has kind=street and its kind of road.
+// Labels returns the place's labels, which are its query's. A segment also has kind=street and its kind of road.
 func (p Place) Labels() labels.Set {
 	if p.Map == nil {
 		return p.Query.Labels
@@ -128,7 +128,7 @@ func (q *Query) MayMatch(s labels.Selector) bool {
 
 // A Choice narrows a network's segments. The zero Choice has all.
 type Choice struct {
-	IDs      []string // of segments; those that a map lacks are passed over
+	IDs      []string // of segments; ids that a map lacks are skipped
 	Box      *grid.Box
 	Terms    search.Terms
 	Selector labels.Selector

@@ -17,7 +17,7 @@ import (
 type arrival struct {
 	key      uint64
 	row      *view.Query
-	old      *windowRing // that had its id, if any
+	old      *windowRing // the ring of the query that had its id before, if any
 	capacity int
 
 	ring   *windowRing
@@ -89,7 +89,7 @@ func (g *Gateway) putQueries(now node.Now, arrivals []arrival) {
 // reserve returns how many of a new query's windows will be kept, and counts their memory.
 func (g *Gateway) reserve(q *view.Query) (capacity int) {
 	capacity = q.WindowsKept(limits.GatewayRetentionSeconds, g.view.City.Schedule)
-	// This gateway has less memory than those that were up when the query was accepted. Keeping fewer answers is better than dying.
+	// This gateway has less memory than the gateways that were up when the query was accepted. Keeping fewer answers is better than dying.
 	if g.Memory > 0 && g.ringBytes+capacity*entrySize(q) > g.Memory {
 		const fewest = 16
 		capacity = min(capacity, fewest)

@@ -19,7 +19,8 @@ import (
 // A windowRing is a ring buffer of a query's recent windows, each identified by its end.
 // A window is settled once subscribers can read it: it has a complete answer, or the gateway has stopped waiting for one.
 //
-// Each answer is a cache miss for every line of this that it touches. So all that it needs comes first, with copies of some of the query's fields.
+// Storing an answer costs a cache miss for every cache line of this struct that it touches. So the
+// fields that it needs come first, with copies of some of the query's fields.
 type windowRing struct {
 	lastComplete   reading.Second // the window whose first complete answer came last
 	oldest         reading.Second // the ring holds the windows from this one on
@@ -37,7 +38,7 @@ type windowRing struct {
 	tables   *tables // nil unless the query is on a network
 	capacity int
 	cursors  []*cursor  // the offsets of the query's subscribers
-	inline   [1]*cursor // holds those while there is only one
+	inline   [1]*cursor // backs cursors while there is only one
 	index    int32      // in Gateway.rings
 	deleted  bool
 	wait     int64 // milliseconds from a window's end plus the query's delay, to the end of its patience
@@ -45,7 +46,7 @@ type windowRing struct {
 	Query
 	lists  []missingList
 	usages []usage // by territory
-	former *Event  // the newest window of an earlier generation, until this one has any
+	former *Event  // the newest window of an earlier generation, until this generation has a window
 	ending *ending // nil until it is deleted
 }
 
@@ -218,7 +219,8 @@ func (r *windowRing) settle(a *answer.Packed) bool {
 	return true
 }
 
-// hold stores an incomplete answer without settling its window, since a better one may still come. Of several, the one that covers most is kept.
+// hold stores an incomplete answer without settling its window, since a better answer may
+// still come. Of several incomplete answers, the one that covers most is kept.
 func (r *windowRing) hold(now node.Now, from mergerID, a *answer.Answer) {
 	r.makeRoom(a.End)
 	r.answered = max(r.answered, a.End)

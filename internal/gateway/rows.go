@@ -101,19 +101,19 @@ func (r *RowReader) find(packed *table.Packed, offset int) (i int, found bool) {
 
 // A Within says how far a subscriber has come within the rows of a window, or of a gap over several.
 type Within struct {
-	Left    int32          // the rows with at least so many after them have been read; 0 for none
+	Left    int32          // a row has been read if at least Left rows follow it; 0 if none has been read
 	Through reading.Second // up to this window
-	Version uint32         // a hash of that of the map
+	Version uint32         // a hash of the map's version
 }
 
 func versionHash(m *Map) uint32 { return uint32(xxhash.Sum64String(m.Version())) }
 
-// An Expander turns a subscriber's events into those that a client is sent, with one for each chosen segment of a table.
-// Other queries' events pass the rows that wait, so a large table delays them by no more than one read.
+// An Expander turns a subscriber's events into the events that a client is sent: a network's table becomes one event for each chosen
+// segment. Other queries' events overtake the waiting rows, so a large table delays them by no more than one read.
 type Expander struct {
 	Choice Choice
 	From   Offset // its Within says which rows the subscriber has had already
-	Bulk   int    // unless it is 0, a table's rows are left for Take while there are so many
+	Bulk   int    // unless 0, a table's rows are left for Take while at least Bulk of them remain
 
 	waiting []Event // in order
 	chosen  map[*Query]chosenSegments
@@ -176,8 +176,8 @@ func (x *Expander) isBulk() bool {
 	return len(x.segmentsOf(&x.waiting[0]))-x.done >= x.Bulk && (x.From.Within.Left == 0 || x.waiting[0].firstEnd() > x.From.Within.Through)
 }
 
-// Take removes up to so many rows of a large table, if one is next, for a caller that reads them faster by itself.
-// It also returns how many of that table's rows follow them.
+// Take removes up to most rows of a large table, if such a table is next, for a caller that reads
+// the rows faster by itself. It also returns how many of the table's rows remain.
 func (x *Expander) Take(most int) (whole Event, segments []roads.Segment, left int) {
 	if !x.isBulk() {
 		return whole, nil, 0

@@ -16,7 +16,7 @@ func (e *Event) sampling() (_ answer.Sampling, hasIntervals bool) {
 
 func intervalOf(low, high reading.Speed) api.Interval { return api.Interval{low.MPS(), high.MPS()} }
 
-// describeSampling gives the public form of a complete answer its Vehicles and its Sampling, in the memory of another.
+// describeSampling fills in Vehicles and Sampling in the public form of a complete answer. It reuses the memory of room.
 func (e *Event) describeSampling(to *api.Answer, room *api.Sampling) {
 	a := &e.Answer
 	s, hasIntervals := e.sampling()

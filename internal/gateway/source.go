@@ -60,7 +60,7 @@ func (s *source) subscribe(now node.Now, env node.Env) (sent bool) {
 	return sent
 }
 
-// recordBatch records a live batch. If its number skips some, those are added to missed.
+// recordBatch records a live batch. If the batch's number skips some numbers, they are added to missed.
 func (s *source) recordBatch(now node.Now, b *wire.Answers, millis int64) {
 	if b.Run != s.run {
 		if b.Run == s.oldRun {
@@ -145,7 +145,7 @@ func (s *source) replayPendingUntil(now node.Now) int64 {
 	return s.missed[len(s.missed)-1].found + time.Second.Milliseconds()
 }
 
-// territories are those of the oldest layout, which is the one that is sure to have caught up.
+// territories returns the territories of the oldest layout, which is sure to have caught up.
 func (g *Gateway) territories() []view.Territory {
 	if len(g.view.Layouts) == 0 {
 		return nil

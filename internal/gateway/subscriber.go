@@ -15,7 +15,7 @@ const (
 	// MaxSubscribers and MaxCursors bound a gateway's subscribers, and their queries all added up.
 	MaxSubscribers = 20_000
 	MaxCursors     = 4_000_000
-	// However many queries there are, so many subscribers can follow all.
+	// However many queries there are, minFollowers subscribers can follow all of them.
 	minFollowers = 10
 
 	// A subscriber that gives no starting time gets a query from its first window, if that was due less than newQueryAge ago. A
@@ -32,7 +32,7 @@ var ErrFull = errors.New("this gateway has as many subscribers as it can serve")
 type Subscription struct {
 	Queries  []string // ids, whether or not they exist yet; none means all the standing queries that match Selector
 	Selector labels.Selector
-	// OnlyNetworks leaves out the queries that are on none, unless they are named.
+	// OnlyNetworks leaves out queries that are on no network, unless they are named.
 	OnlyNetworks bool
 
 	Live    bool // skip the windows that already have their answers, unless AfterOf says where; the gateway must be Ready
@@ -58,8 +58,8 @@ type Subscriber struct {
 	named   map[string]bool
 
 	cursors []*cursor
-	dues    []reading.Second // of each, apart so that they can be scanned quickly; see cursor.due
-	ready   []*cursor        // from head on, those with something to read, in turn
+	dues    []reading.Second // each cursor's due time, kept apart so that they can be scanned quickly; see cursor.due
+	ready   []*cursor        // from head on: the cursors with something to read, in turn
 	head    int
 
 	origin     Position // where the stream began, on whichever gateway

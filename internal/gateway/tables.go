@@ -35,11 +35,11 @@ type tables struct {
 
 func (t *tables) busy(mono time.Duration) bool { return t.awaitsMap || mono < t.busyUntil }
 
-// collected is what has come of one window.
+// collected is the parts of one window's table that have arrived.
 type collected struct {
 	// One for each version of the network. There are two only if a merger has not heard of the newer.
 	versions []*table.Table
-	best     *table.Table // that with most complete rows, of those whose map is loaded
+	best     *table.Table // the table with the most complete rows, among the tables whose map is loaded
 	on       *Map
 	shown    *Table // of the best, once it has been read
 }

@@ -50,7 +50,7 @@ func (r *TrafficReader) Read(whole *Event, s roads.Segment) travel.Traffic {
 // MinObserved is the observed share below which an answer that shows nothing amiss counts as missing data.
 const MinObserved = 0.5
 
-// Slow returns those of some segments, which are in order, that may be part of a queue, and how many lack data.
+// Slow returns which of the given segments, which must be in order, may be part of a queue, and how many lack data.
 func (r *TrafficReader) Slow(whole *Event, segments []roads.Segment) (slow []travel.Slow, lacking int) {
 	on := whole.Query.RoadsOf(whole.Table.Map)
 	for _, s := range segments {
@@ -96,8 +96,8 @@ func ReadRoute(route travel.Route, newest *Event, earlier []Event) []travel.Traf
 	return traffic
 }
 
-// Earlier returns the windows of a network's query before its newest, as far back as so many seconds and at least some apart, the latest first.
-// It leaves out those that are gaps, or are on another map.
+// Earlier returns windows of a network's query before its newest, the latest first. They reach back the given seconds,
+// and are at least apart seconds from each other. Gaps, and windows on another map, are left out.
 func (g *Gateway) Earlier(n *Network, seconds, apart reading.Second) (windows []Event) {
 	r := g.byID[n.Query.ID]
 	if r == nil || n.Newest.Query == nil || r.Key != n.Newest.Query.Key {

@@ -36,7 +36,7 @@ type Bridge struct {
 	Header http.Header // such as an agency's key
 	// Fleet is put before each vehicle's id, to keep the vehicles of different feeds apart.
 	Fleet string
-	// Class is that of all the feed's vehicles, since their reports state none.
+	// Class is given to all the feed's vehicles, since their reports state no class.
 	Class reading.Class
 	// TagPrefix is for reading.RouteTag, which gives each reading its tag.
 	TagPrefix string

@@ -23,7 +23,7 @@ func locate(stops, shape streets.Line) []float64 {
 	// A choice puts a stop on a segment.
 	type choice struct {
 		share, metres float64
-		sum           float64 // the least, for this stop and those before it
+		sum           float64 // the least sum of distances, for this stop and the stops before it
 		before        int     // the segment of the stop before it
 	}
 	choices := make([][]choice, len(stops))

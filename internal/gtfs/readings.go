@@ -37,7 +37,7 @@ const (
 	NoFixTime  = "no_fix_time" // the report's time is not that of its position
 )
 
-// maxRemembered is how many reports and vehicles are remembered, beyond those of the last feed.
+// maxRemembered is how many reports and vehicles are remembered, beyond the ones in the latest feed.
 const maxRemembered = 1 << 18
 
 // A report is a reading that may still lack its speed and heading.

@@ -7,22 +7,23 @@ import (
 	"github.com/gridline/gridline/internal/model/track"
 )
 
-// A pace tells whether a feed's times are those at which the positions were measured.
+// A pace tells whether a feed's times are the times at which the positions were measured.
 //
 // Some feeds stamp each vehicle's last known position with the time at which they are written. A bus that drives steadily then seems to stand, and
-// to make up for it in one leap. One such step cannot be told from a bus that leaves a stop. But those are a small share of all quick steps.
+// to make up for it in one leap. One such step cannot be told from a bus that leaves a
+// stop. But departures from stops are a small share of all quick steps.
 type pace struct {
 	leaps, strides int // quick steps that followed a repeated position, and the other quick steps
 
 	legs int // of vehicles, not counting each one's first
 
 	feeds   int     // that had new reports
-	seconds float64 // about how long those span
+	seconds float64 // about how long those feeds span
 }
 
 const (
 	quickMPS = 4
-	// A feed is taken to repeat old positions if it has fewer than so many strides for each leap.
+	// A feed is taken to repeat old positions if it has fewer than stridesPerLeap strides for each leap.
 	stridesPerLeap = 3
 	// paceMemory is about how many quick steps a verdict rests on, so that it follows a feed that changes.
 	paceMemory = 2000
@@ -80,11 +81,11 @@ func (b *Bridge) hasWrongUnit(r *report) bool {
 type Measurement struct {
 	StatesSpeeds bool    `json:"states_speeds"`
 	Steps        int     `json:"steps"`        // in which a vehicle drove
-	Ratio        float64 `json:"ratio"`        // of the stated speeds to the pace in those
+	Ratio        float64 `json:"ratio"`        // of the stated speeds to the distance covered a second, in those steps
 	LacksSpeeds  bool    `json:"lacks_speeds"` // its vehicles drive, and state none
 }
 
-// Measurement returns the present one.
+// Measurement returns what the feed has shown so far.
 func (b *Bridge) Measurement() Measurement {
 	return Measurement{b.statesSpeeds, int(b.units.Fleet.Steps - b.units.Fleet.Erratic), b.units.Ratio(), b.lacksSpeeds()}
 }

@@ -27,8 +27,8 @@ const (
 type Route struct {
 	Name      string
 	Class     reading.Class
-	Stretches []streets.Stretch // each way that its trips take from a stop to the next; those of the longest trips come first
-	Straight  []string          // the ids of those that are straight lines, for lack of a shape
+	Stretches []streets.Stretch // each way that its trips take from a stop to the next; the longest trips' stretches come first
+	Straight  []string          // the ids of the stretches that are straight lines, for lack of a shape
 	Tag       reading.Tag       // of its vehicles, after GiveTags
 
 	id     string
@@ -47,7 +47,7 @@ func (r *Route) Title(classes ...string) string {
 	return fmt.Sprintf("Route %s, all %s, stop ", r.Name, strings.Join(plurals, " and "))
 }
 
-// Labels returns those of the route's queries.
+// Labels returns the labels for the route's queries.
 func (r *Route) Labels() map[string]string {
 	name := strings.Join(strings.FieldsFunc(r.Name, unicode.IsControl), " ")
 	return map[string]string{"kind": "route", "route": fmt.Sprintf("%.*s", labels.MaxValueLength, name), "mode": r.Class.String()}
@@ -106,7 +106,7 @@ func ReadRoutes(feed fs.FS, names []string) (routes []Route, _ Flaws, _ error) {
 	return routes, s.flaws, nil
 }
 
-// patterns returns those with the most stops first, and of these the ones with the most trips.
+// patterns returns the schedule's distinct sequences of stops. Patterns with the most stops come first, and among them the patterns with the most trips.
 func (s *schedule) patterns() (all []*pattern) {
 	byKey := map[string]*pattern{}
 	for _, id := range slices.Sorted(maps.Keys(s.trips)) {

@@ -9,9 +9,9 @@ import (
 // These reasons show a fault of a vehicle or its feed. Having no position does not, since a vehicle may stand in a depot all night.
 var unusableReasons = []string{NoUnit, WrongUnit, NoSpeed, BadSpeed, NoID, NoFixTime, TooSeldom, Jump}
 
-// tooManyUnusable reports whether answers lack so many of the feed's vehicles that they must say so: over a tenth, and more than a lone stray.
-// Over half of those that do not stand are too many as well, or a full depot would hide them.
-// Each vehicle that has reported lately counts once, by its newest report. It is given the version that was fetched at some time.
+// tooManyUnusable reports whether so many of the feed's vehicles are unusable that answers must say so: over a tenth, and
+// more than a lone stray. Over half of the moving vehicles are too many as well, or a full depot would hide them. Each
+// vehicle that has reported lately counts once, by its newest report. fetched is when the poll was made.
 func (b *Bridge) tooManyUnusable(poll *Poll, fetched time.Time) bool {
 	all, unusable := poll.Skipped[NoTime]+poll.Skipped[BadEntity], poll.Skipped[NoTime]+poll.Skipped[BadEntity]
 	standing := 0

@@ -9,7 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/model/track"
 )
 
-// A vehicle is what its reports so far say about the next.
+// A vehicle is what a vehicle's reports so far say about its next report.
 type vehicle struct {
 	firstMS  int64 // the time of its first report
 	time     int64
@@ -36,14 +36,14 @@ type vehicle struct {
 
 	// Its last speed that was believed, and its pace in the last step. Each is NaN if there is none.
 	believedMPS, stepMPS float64
-	believed             [2]grid.Point // the ends of the last step that was
+	believed             [2]grid.Point // the ends of the last step that was believed
 	jumped               bool          // in the last step
 }
 
 const (
-	// A leg takes a vehicle so much farther than it has been. The position of one that stands can wander as fast as it would drive, but not far.
+	// A leg takes a vehicle legMetres farther than it has been. A standing vehicle's position can wander as fast as the vehicle would drive, but not far.
 	legMetres = 50
-	// So many legs of one vehicle show that a speed of 0 is all that it ever states.
+	// If a vehicle drives vehicleLegs legs and states a speed of 0 throughout, then 0 is all that it ever states.
 	vehicleLegs = 4
 	// A silence of over breakMS is a break, and not the interval at which a vehicle reports.
 	breakMS = 900_000

@@ -25,7 +25,7 @@ func (b *Bin) fragment() bool { return b.NextArrivalMS == b.StartMS }
 // ErrChanged is the refusal of a batch that was made for other manifests than its bins have now.
 var ErrChanged = errors.New("another import has changed these bins meanwhile")
 
-// importedOf selects the imported bins of some queries in a span, but for those that replace nothing.
+// importedOf selects the queries' imported bins between two times, except for bins that replace nothing.
 func importedOf(queries []*view.Query, fromMS, toMS int64) *selection {
 	want := &selection{from: reading.SecondOf(fromMS), to: reading.SecondOf(toMS), since: BeforeAllImports + 1}
 	for _, q := range queries {
@@ -35,7 +35,7 @@ func importedOf(queries []*view.Query, fromMS, toMS int64) *selection {
 	return want
 }
 
-// Manifests returns those of some queries' bins, in a span within one day, in order of time.
+// Manifests returns the manifests of the queries' imported bins, in order of time. The two times must lie within one day.
 func (h *History) Manifests(ctx context.Context, queries []*view.Query, fromMS, toMS int64) (found []api.Manifest, err error) {
 	type use struct {
 		startMS int64
@@ -138,8 +138,8 @@ type merging struct {
 	bins     []Bin               // until the new manifests are written, they name the old
 }
 
-// load reads the stored bins that the batch may add to. A small batch can meet large ones, and many files.
-// The files are closed before the bins are copied, so each of the two may take all of MaxBytes.
+// load reads the stored bins that the batch may add to. A small batch can meet large ones, and many files. The
+// files are closed before the bins are copied, so reading and copying may each take all of MaxBytes.
 func (m *merging) load(ctx context.Context, midnight reading.Second, files []file, want *selection) error {
 	const copies = 4 // the stored bin, the new one, its parts, and their file
 	ctx, stop := context.WithCancelCause(ctx)
@@ -245,7 +245,7 @@ func (m *merging) keep(ctx context.Context, rows []Bin, queries []int, merge *ap
 	return nil
 }
 
-// pick returns the items at some indexes, if those ascend within the list.
+// pick returns the items at the given indexes. It reports false unless the indexes ascend and lie within the list.
 func pick[T any](list []T, indexes []int) (picked []T, ok bool) {
 	last := -1
 	for _, i := range indexes {

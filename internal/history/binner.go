@@ -17,8 +17,8 @@ const smallPane = 160
 // A Row names the readings of one bin that arrived in another, or in the same. Both are given by their starts.
 type Row struct{ Start, Arrival reading.Second }
 
-// A Binner makes bins that no live query has summed: lost ones, those from before a query existed, and imported ones.
-// It is immutable, so several goroutines can use it, each with a tally of its own.
+// A Binner makes the bins that no live query has summed: lost bins, bins from before a query existed, and
+// imported bins. It is immutable, so several goroutines can use it, each with a tally of its own.
 type Binner struct {
 	*pane.Survey
 	queries []*view.Query
@@ -53,7 +53,7 @@ func RowBinning(length reading.Second) pane.Binning[Row] {
 	return pane.Binning[Row]{Of: b.RowOf, SameUntil: func(arrival reading.Second) reading.Second { return arrival/length*length + length }}
 }
 
-// RowOf returns the row of the readings of one second that arrived in another. It selects them all.
+// RowOf returns the row for readings that were taken in one second and arrived in another. Every such row is selected.
 func (b *Binner) RowOf(second, arrival reading.Second) (_ Row, selected bool) {
 	return Row{second / b.length * b.length, arrival / b.length * b.length}, true
 }
@@ -67,7 +67,7 @@ func (b *Binner) Bins(t *pane.Tally[Row], from, to reading.Second) (bins []Bin) 
 	return bins
 }
 
-// AppendBins appends those of some rows of one query that are complete.
+// AppendBins appends a bin for each of one query's given rows that is complete.
 func (b *Binner) AppendBins(bins []Bin, t *pane.Tally[Row], query int, rows []Row) []Bin {
 	q := b.queries[query]
 	for _, row := range rows {

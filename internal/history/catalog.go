@@ -16,7 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// sumsFolder has a folder for each day. The sums of a month are in that of its first.
+// sumsFolder has a folder for each day. A month's sums are in the folder of its first day.
 const sumsFolder = "_sums"
 
 // A unit is what each sum of a file is of, in UTC.
@@ -33,7 +33,8 @@ func monthOf(s reading.Second) timeRange {
 
 func dayAt(midnight reading.Second) timeRange { return timeRange{midnight, midnight + day} }
 
-// A catalog is the files of some days, by their midnights. They are either those of one query on a network, or those of all other queries.
+// A catalog lists the files of some days, by each day's midnight. It has either the files of
+// one query on a network, or the files of all queries that are on no network.
 type catalog struct {
 	bins map[reading.Second][]file
 	sums map[reading.Second][]sumFile
@@ -116,14 +117,14 @@ func (c *catalog) hasBins(midnight reading.Second) bool {
 	return len(c.bins[midnight])+len(c.segments[midnight]) > 0
 }
 
-// midnights returns those of the days that have bins, in order.
+// midnights returns, in order, the midnights of the days that have bins.
 func (c *catalog) midnights() []reading.Second {
 	all := slices.AppendSeq(slices.Collect(maps.Keys(c.bins)), maps.Keys(c.segments))
 	slices.Sort(all)
 	return slices.DeleteFunc(all, func(midnight reading.Second) bool { return !c.hasBins(midnight) })
 }
 
-// digest is a hash of the names of some days' files. Those have a hash of their contents, so it changes with any bin.
+// digest hashes the names of the given days' files. A name includes a hash of the file's contents, so the digest changes with any bin.
 func (c *catalog) digest(days timeRange) uint64 {
 	hash := xxhash.New()
 	add := func(e *store.Entry) {

@@ -11,12 +11,12 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Checklist is the rows that some queries should have in some bins of arrival. TickOff leaves those that the store lacks.
+// A Checklist is the rows that some queries should have in some bins of arrival. After TickOff, only the rows that the store lacks remain.
 type Checklist struct {
 	length   reading.Second
 	arrivals []reading.Second // ascending
-	oldest   []reading.Second // for each of those, the oldest bin that has a row in it
-	places   []int            // for each, the place of its first row among all; the last is the number of rows
+	oldest   []reading.Second // for each bin of arrival, the oldest bin that has a row in it
+	places   []int            // for each bin of arrival, the index of its first row; the last element is the number of rows
 	absent   map[uint64]*Absent
 }
 
@@ -52,7 +52,7 @@ func (l *Checklist) Expect(firstKey uint64, firstBin, end reading.Second) *Absen
 // Of returns the absent rows of a query, or nil if the list does not have it.
 func (l *Checklist) Of(firstKey uint64) *Absent { return l.absent[firstKey] }
 
-// TickOff takes off a list the rows that the cluster has recorded, and those that an import has replaced.
+// TickOff takes off the list the rows that the cluster has recorded, and the rows that an import has replaced.
 func (h *History) TickOff(ctx context.Context, l *Checklist) error {
 	want := selection{least: math.MaxUint64, keysOnly: true, recorded: true}
 	var last uint64

@@ -35,8 +35,8 @@ func (h *History) claimsOf(s reading.Second) string {
 	return path.Join(h.Cluster, claimsFolder, nameOfDay(s))
 }
 
-// writeDated writes bins so that they replace the imports that the store has, or returns ErrChanged.
-// If they were made from stored rows, unchanged must fail unless those still stand. Otherwise it is nil.
+// writeDated writes bins so that they replace the imports that the store has, or returns ErrChanged. If the bins were made from
+// stored rows, unchanged must return an error unless those rows are still current. Otherwise unchanged is nil.
 func (w *writer) writeDated(ctx context.Context, bins []Bin, unchanged func() error) error {
 	attempts, err := w.date(ctx, bins)
 	if err != nil {
@@ -68,7 +68,8 @@ func (w *writer) writeDated(ctx context.Context, bins []Bin, unchanged func() er
 	return err
 }
 
-// date gives bins a date after every other import of theirs, also one whose clock was ahead. It returns the attempts by their midnights.
+// date gives the bins a date later than every other import of the same bins, even an import
+// whose clock was ahead. It returns an attempt for each day, by its midnight.
 func (h *History) date(ctx context.Context, bins []Bin) (map[reading.Second]*attempt, error) {
 	attempts := map[reading.Second]*attempt{}
 	for i := range bins {
@@ -102,7 +103,7 @@ func (a *attempt) newClaim() string {
 	return path.Join(a.claimsOf(rows.from), name)
 }
 
-// checkLatest returns ErrChanged if another import may replace the attempt's rows with what it read before those were written.
+// checkLatest returns ErrChanged if another import may replace the attempt's rows, using what it read before they were written.
 func (a *attempt) checkLatest(ctx context.Context, written []string) error {
 	for _, name := range written {
 		a.known[name] = true

@@ -88,7 +88,7 @@ func (h *History) compactDay(ctx context.Context, midnight reading.Second, entri
 	return err
 }
 
-// mergeSound merges those of some files that are not damaged. The others stay, since readers must know which bins they may have replaced.
+// mergeSound merges the given files, leaving out damaged ones. Damaged files stay, since readers must know which bins they may have replaced.
 func (h *History) mergeSound(ctx context.Context, files []file) error {
 	damage := h.replace(ctx, files, nil)
 	if !errors.Is(damage, errDamaged) {
@@ -142,7 +142,8 @@ func batches(files []file) (batches [][]file) {
 	return slices.DeleteFunc(batches, func(batch []file) bool { return len(batch) == 1 })
 }
 
-// replace writes the bins of some files to new ones, but for any that are to be left out, and then removes the old files. Either all of them are set aside, or none.
+// replace writes the bins of some files to new files, except for the bins that leftOut names, and
+// then removes the old files. The files must either all be set aside, or none.
 func (h *History) replace(ctx context.Context, files []file, leftOut func(*Bin) bool) error {
 	w := writer{History: h}
 	for _, f := range files {

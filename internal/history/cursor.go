@@ -125,7 +125,7 @@ func (c *cursor) fill() (err error) {
 func (c *cursor) groupIsWanted() bool {
 	groups, want := c.parquet.RowGroups(), c.want
 	first, last := bounds(groups[c.group], generationColumn)
-	if c.checksums == nil { // a bound may be damaged, but then those of the neighbours are not
+	if c.checksums == nil { // without checksums a bound may be damaged, but then the neighbours' bounds are not
 		if c.group > 0 {
 			_, first = bounds(groups[c.group-1], generationColumn)
 		}

@@ -28,9 +28,9 @@ const (
 	definitionsFolder = "_queries"
 	definitionsName   = "g%d-%d_i%d-%x_%s"
 
-	// A file takes no further entry beyond either of these.
+	// A file takes no further entry once it has reached either limit.
 	mostEntries, mostDefinitionBytes = 10_000, 8 << 20
-	// Compaction joins the files that are under half full, once there are more than so many.
+	// Compaction joins the files that are under half full, once there are more than mostSmallFiles.
 	mostSmallFiles = 8
 )
 
@@ -218,8 +218,8 @@ func (w *definitionsWriter) flush(ctx context.Context) error {
 	return w.Store.Write(ctx, name, data)
 }
 
-// rewrite replaces some files with new ones, which lack the entries that others among those files make needless, and those of some queries.
-// It drops nothing for the sake of a file that stays, since another node may be dropping that for the sake of these.
+// rewrite replaces some files with new files. It leaves out the forgotten queries, and entries that other entries in the same files supersede. It never
+// drops an entry because of a file that stays, since another node may be dropping that file's entry because of these files.
 func (h *History) rewrite(ctx context.Context, x *index, files map[*definitionsFile]bool, forgotten map[uint64]bool) error {
 	among := index{entries: slices.DeleteFunc(slices.Clone(x.entries), func(e entry) bool { return !files[e.file] || forgotten[e.First] })}
 	byFile := map[*definitionsFile][]*entry{}

@@ -54,7 +54,7 @@ func (h *History) Define(ctx context.Context, queries []*view.Query) error {
 	return h.AddDefinitions(ctx, all)
 }
 
-// DefineDeleted is Define for deleted queries. It passes over those whose history is being removed.
+// DefineDeleted is Define for deleted queries. It skips queries whose history is being removed.
 func (h *History) DefineDeleted(ctx context.Context, queries []view.Deleted) error {
 	if len(queries) == 0 {
 		return nil
@@ -259,8 +259,8 @@ func (h *History) readRow(ctx context.Context, d definition) (*view.Query, error
 	return querypack.Record(record).Read()
 }
 
-// EachDeleted passes on the queries that were deleted after a time, and whose history is kept. Nothing bounds how many those are,
-// so it passes on about some bytes' worth at a time. It may pass a query twice.
+// EachDeleted calls use with the queries that were deleted after a time, and whose history is kept. Their number
+// is unbounded, so each call gets about room bytes of queries. A query may be passed twice.
 func (h *History) EachDeleted(ctx context.Context, afterMS int64, room int, use func([]view.Deleted) error) error {
 	const unpacked = 8 // about how many times its record a query takes
 	removed, err := h.Tombstones(ctx)

@@ -45,9 +45,9 @@ func (h *History) confirmExpiry(ctx context.Context, days map[reading.Second][]s
 	return expired, nil
 }
 
-// secondsOf returns how many seconds of a day lie in the span of a file, or if it is to read them, in a bin that was observed.
+// secondsOf returns how many seconds of a day the files' time ranges cover or, with readBins, how many lie in a bin that was observed.
 func (h *History) secondsOf(ctx context.Context, files []file, readBins bool) (reading.Second, error) {
-	oldest := map[timeRange][]file{} // of the files with one span, those with the oldest query
+	oldest := map[timeRange][]file{} // for each time range, the files with the oldest query
 	for _, f := range files {
 		if others := oldest[timeRange{f.from, f.to}]; others == nil || f.first < others[0].first {
 			oldest[timeRange{f.from, f.to}] = []file{f}

@@ -74,10 +74,10 @@ type Bin struct {
 	SilentStations []int32 `parquet:"silent_stations,list"`
 
 	ArrivalMS     int64 `parquet:"due_ms,delta"`      // of an addition: the start of the later bin in which its readings arrived; otherwise 0
-	NextArrivalMS int64 `parquet:"next_due_ms,delta"` // that of the bin's next addition, or 0 if it can have no more
+	NextArrivalMS int64 `parquet:"next_due_ms,delta"` // the ArrivalMS of the bin's next addition, or 0 if it can have no more
 
 	Manifest string `parquet:"manifest,dict"` // of an imported bin: the note that lists its parts, if there is one
-	Parts    []byte `parquet:"parts"`         // each of them, packed, if there are several or the only one lacks several readings
+	Parts    []byte `parquet:"parts"`         // the parts, packed, if there are several, or if the only part lacks several readings
 
 	Replaces int64 `parquet:"replaces,delta"` // not 0 if it takes the place of a recorded bin, such as one that had lost an addition
 
@@ -208,7 +208,7 @@ func compareBins(a, b *Bin) int {
 		cmp.Compare(a.Manifest, b.Manifest), cmp.Compare(b.reach(), a.reach()))
 }
 
-// reach decides for the recorded copy that leads past the most rows, since a Checklist does not miss those.
+// reach ranks recorded copies of a row. The copy whose next addition is latest wins, since a Checklist does not expect the rows that it skips.
 func (b *Bin) reach() int64 {
 	if b.ImportedMS != 0 {
 		return 0

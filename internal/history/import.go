@@ -20,7 +20,7 @@ const BeforeAllImports = 1
 // Backfilled is the ImportedMS of a bin that was made from what the archive has from before the cluster.
 const Backfilled = BeforeAllImports + 1
 
-// Imported weighs and rounds exact counts as a query asks, and returns them as a bin of so many seconds.
+// Imported makes a bin of the given length from exact counts, weighing and thinning them as the query asks.
 func Imported(q *view.Query, counts *api.ImportedBin, seconds int, importedMS int64) (Bin, error) {
 	b := Bin{Query: q.ID, Generation: q.HistoryKey(), StartMS: counts.StartMS, Seconds: int64(seconds), ImportedMS: importedMS, Observed: 1}
 	if len(counts.SpeedsCMPS) != len(counts.Counts) {

@@ -11,7 +11,7 @@ import (
 // Masked are the seconds that are masked in any group. A bin does not say which groups it needed, so all that overlap them are taken as missing.
 type Masked []view.SecondRange
 
-// MaskedIn returns those of a view, in order.
+// MaskedIn returns a view's masked seconds, in order.
 func MaskedIn(v *view.View) (m Masked) {
 	m = v.Cluster.Succession.Hidden()
 	for _, g := range v.Groups {

@@ -70,8 +70,8 @@ func (h *History) readManifest(ctx context.Context, dayMS int64, name string) (m
 	return m, err
 }
 
-// sweepNotes removes the notes that none of a day's bins refers to. An import writes its notes first, so those that
-// were written after a time stay.
+// sweepNotes removes the notes to which none of a day's bins refers. An import writes its
+// notes before its bins, so notes that were written after the given time stay.
 func (h *History) sweepNotes(ctx context.Context, midnight reading.Second, before time.Time) error {
 	folder := h.notesOf(midnight.Millis())
 	notes, err := h.Store.List(ctx, folder)

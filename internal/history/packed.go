@@ -127,7 +127,7 @@ func (b *Bin) parts() (parts []Bin, err error) {
 	return parts, err
 }
 
-// join gives the bin the readings of several parts. Its observed share is that of the readings which they have or lack together.
+// join gives the bin the readings of several parts. Its observed share is the readings that the parts have, out of all that they have or lack.
 func (b *Bin) join(parts []Bin, epsilon float64) (err error) {
 	panes := make([]sketch.Pane, len(parts))
 	lacking := 0.0

@@ -176,7 +176,7 @@ func (p *Period) Steps() int { return len(p.selected) }
 // Selects reports whether a step has any selected bin.
 func (p *Period) Selects(step int) bool { return p.selected[step] > 0 }
 
-// Span returns the start and the end of a step. An hour of the day or the week has those of the whole period.
+// Span returns the start and the end of a step. If steps are hours of the day or the week, each step spans the whole period.
 func (p *Period) Span(step int) (start, end reading.Second) {
 	if p.hoursInCycle > 0 {
 		return p.from, p.to

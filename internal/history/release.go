@@ -24,7 +24,7 @@ type progress struct {
 // A Release is one round of a Releaser's work.
 type Release struct {
 	deleted  []view.Deleted
-	finished []string // the rows of those whose bins are stored
+	finished []string // the row ids of the deleted queries whose bins are all stored
 }
 
 // Empty reports whether there is nothing to do.

@@ -35,11 +35,11 @@ func VersionsIn(c *city.City, n view.Network, q *view.Query, arrival reading.Sec
 	return spans
 }
 
-// A CountedSpan is what has arrived in one bin for the bins of a span.
+// A CountedSpan is the readings that arrived during one bin, for the bins within one VersionSpan.
 type CountedSpan struct {
 	VersionSpan
 	Region *tally.Region
-	Lots   []*tally.Lot // each belongs to the bin in which its step begins; those of other spans are passed over
+	Lots   []*tally.Lot // each lot belongs to the bin in which its step begins; lots of other spans are skipped
 	// Missing says in which cells something is missing of the bin of arrival, and what holds everywhere in that bin itself.
 	Missing func() *tally.Conditions
 }

@@ -28,7 +28,7 @@ type Extent rune
 const (
 	AllSegments  Extent = 'w'
 	SomeSegments Extent = 'p'
-	RestSegments Extent = 'r' // those that the files with SomeSegments lack
+	RestSegments Extent = 'r' // the segments that the files with SomeSegments lack
 )
 
 // Everywhere is the source of a file that no single territory has made.
@@ -67,7 +67,7 @@ func (h *History) parseSegmentFiles(midnight reading.Second, entries []store.Ent
 	return files
 }
 
-// segmentFiles returns those of all queries in the days that overlap a span of arrival.
+// segmentFiles returns all queries' files of segments, for the days that overlap the arrivals from from to to.
 func (h *History) segmentFiles(ctx context.Context, from, to reading.Second) ([]segmentFile, error) {
 	days, err := h.listBins(ctx, from, to)
 	return h.segmentFilesIn(days), err
@@ -91,7 +91,7 @@ type storedBin struct {
 	arrival    reading.Second
 }
 
-// extents are those of one territory's files.
+// extents says which kinds of Extent one territory's files have.
 type extents struct{ all, some, rest bool }
 
 func (e extents) whole() bool { return e.all || e.some && e.rest }

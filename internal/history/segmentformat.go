@@ -48,16 +48,16 @@ type segmentHeader struct {
 	Batches []segmentBatch `cbor:"5,keyasint"`
 }
 
-// A segmentBatch is what arrived in one bin, for those of the bins that have one version of the network.
+// A segmentBatch is what arrived during one bin, for the bins that share one version of the network.
 type segmentBatch struct {
 	_              struct{} `cbor:",toarray"`
 	Arrival        reading.Second
 	Oldest, Newest reading.Second // the starts of the first and the last of its bins
-	Growing        reading.Second // and of the first that gets an addition in the next bin of arrival
+	Growing        reading.Second // the start of the first bin that gets an addition in the next bin of arrival
 	Version        string
 	Segments       int
 	ImportedMS     int64
-	Observed       bool // some of the bin of arrival was
+	Observed       bool // some part of the bin of arrival was observed
 
 	// As in the name of the file that first had it.
 	Layout                 int64
@@ -253,7 +253,7 @@ func (r *sectionReader) bytes() (b []byte) {
 	return b
 }
 
-// appendFacts appends those of a chunk's segments, whose unit is the bin.
+// appendFacts encodes the facts of a chunk's segments, with runs of equal facts written once. Their unit is the bin.
 func appendFacts(b []byte, facts []observation.Facts) []byte {
 	alike := func(a, b *observation.Facts) bool {
 		return a.Unobserved == b.Unobserved && a.Refusals == b.Refusals && slices.Equal(a.Silent, b.Silent)
@@ -277,7 +277,7 @@ func appendFacts(b []byte, facts []observation.Facts) []byte {
 	return b
 }
 
-// readFacts undoes appendFacts. It leaves out the last segments if all was normal for those.
+// readFacts undoes appendFacts. Trailing segments for which all was normal are left out of the result.
 func readFacts(b []byte) (facts []observation.Facts, ok bool) {
 	r := sectionReader{rest: b}
 	for len(r.rest) > 0 {

@@ -25,7 +25,7 @@ import (
 //
 // A part's rows begin with the length of the network's version in a byte, and that version. The store holds them, so their form must not change.
 
-// SegmentRowBytes is the size of one: its segment, its speed, and its cohort above its mark.
+// SegmentRowBytes is the size of one imported row: its segment, its speed, and a byte with its cohort above its mark.
 const SegmentRowBytes = 4 + 2 + 1
 
 // BeginSegmentRows returns the rows of a part that has no readings yet.
@@ -41,7 +41,7 @@ func AppendSegmentRow(rows []byte, segment uint32, speed reading.Speed, cohort r
 // ErrRowsLost matches the error of a part whose rows cannot be had.
 var ErrRowsLost = errors.New("the rows of an earlier import are lost or damaged; import that time again with --covers")
 
-// Notes are those of a history, or a gateway that has them.
+// Notes reads a history's notes, either directly or through a gateway.
 type Notes interface {
 	ReadNote(ctx context.Context, dayMS int64, e api.Extent) ([]byte, error)
 }
@@ -161,8 +161,8 @@ func (h *History) stageParts(ctx context.Context, parts []api.Part, version view
 	return stager.Run(), nil
 }
 
-// recordedSegments visits the bins in a span that an import into a network query must leave as they are: those that the cluster has recorded, and
-// unless the import is whole those that were backfilled, since nothing shows whether they have the same vehicles.
+// recordedSegments visits the bins between from and to that an import into a network's query must leave alone. These are the bins that the cluster has
+// recorded and, unless the import is whole, the backfilled bins, since nothing shows whether they have the same vehicles as the import.
 func (h *History) recordedSegments(ctx context.Context, q *view.Query, from, to reading.Second, whole bool, visit func(start reading.Second)) error {
 	files, err := h.segmentFiles(ctx, from, to)
 	best := map[reading.Second]uint64{}
@@ -180,7 +180,7 @@ func (h *History) recordedSegments(ctx context.Context, q *view.Query, from, to 
 		if errors.Is(err, errDamaged) {
 			err = nil
 		} else if errors.Is(err, fs.ErrNotExist) {
-			err = ErrChanged // by a compaction
+			err = ErrChanged // a compaction has removed the file
 		}
 	}
 	for start, precedence := range best {

@@ -41,7 +41,7 @@ func (h *History) ExpireMaps(ctx context.Context, before time.Time, listed func(
 	return err
 }
 
-// withoutBins returns those of some versions that no bin has. Old maps are mostly found in the first files.
+// withoutBins returns the given versions of maps that no bin uses. Old maps are mostly found in the first files.
 func (h *History) withoutBins(ctx context.Context, versions []string) ([]string, error) {
 	files, err := h.segmentFiles(ctx, everything.from, everything.to)
 	if errors.Is(err, syscall.ENOTDIR) { // It is somebody's file, and no cluster's folder.

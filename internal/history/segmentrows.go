@@ -43,7 +43,7 @@ type foundRow struct {
 	facts  *observation.Facts // nil if all was normal
 }
 
-// What a segment has in a row is one of these, or else firstFound plus a place among its file's found rows.
+// What a segment has in a row: no row, an empty row, or else firstFound plus an index into its file's found rows.
 const noRow, emptyRow, firstFound = 0, 1, 2
 
 // openRows reads the headers of the files that have a selected bin.
@@ -86,7 +86,7 @@ func (h *History) openRows(ctx context.Context, files []segmentFile, query strin
 	return s, err
 }
 
-// eachFile works on those that are not known to be damaged, several at a time, and notes any damage.
+// eachFile calls work for the files that are not known to be damaged, several at a time, and notes any damage that shows.
 func (s *segmentRows) eachFile(ctx context.Context, work func(context.Context, *rowsOfFile) error) error {
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(min(2, runtime.GOMAXPROCS(0)))
@@ -195,7 +195,8 @@ type askedSegment struct {
 	offset int
 }
 
-// find notes what some segments have in the file's rows, in a table with so many rows for each. It returns the bytes that it keeps.
+// find notes what the asked segments have in the file's rows. has is a table with the
+// given number of rows for each segment. find returns the bytes that it keeps.
 func (f *rowsOfFile) find(ctx context.Context, numbers SegmentNumbers, has []int32, rows int) (bytes int, _ error) {
 	f.found = f.found[:0]
 	asked := map[int]map[string][]askedSegment{} // by chunk and version

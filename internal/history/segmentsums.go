@@ -52,8 +52,8 @@ func cutSegmentSumPrefix(name string) (generation uint64, versions []string, res
 	return generation, strings.Split(parts[1], "+"), parts[2]
 }
 
-// removeSegmentSums removes those of a day and of its month, for some generations or with nil for all.
-// Sum would too, but that does not list them once no bins of segments are left.
+// removeSegmentSums removes the sums of a day and of its month, for the given generations, or for all if nil.
+// Sum would remove them too, but it does not list them once no bins of segments are left.
 func (h *History) removeSegmentSums(ctx context.Context, midnight reading.Second, generations []uint64) (err error) {
 	for _, first := range slices.Compact([]reading.Second{monthOf(midnight).from, midnight}) {
 		sums, failure := h.listSums(ctx, segmentSumsFolder, first, first+day)
@@ -98,7 +98,8 @@ func (h *History) segmentCatalogs(ctx context.Context, days map[reading.Second][
 	return catalogs, err
 }
 
-// sumSegmentsOfDay passes over a day in which some bin has copies with different versions, since a segment's id decides between those.
+// sumSegmentsOfDay writes a day's sums. It skips a day in which some bin has copies with different
+// versions of the network, since only a segment's id can decide between such copies.
 func (h *History) sumSegmentsOfDay(ctx context.Context, c *catalog, midnight reading.Second) error {
 	const segmentsAtOnce = 1024
 	rows, err := h.openRows(ctx, c.segments[midnight], "", func(start reading.Second) bool { return midnight <= start && start < midnight+day })

@@ -15,7 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A file of sums is its terms, in order of generation and start, and then an index of their blocks and a checksum of that.
+// A file of sums is its terms, in order of generation and start, and then an index of their blocks and a checksum of the index.
 // Only Gridline reads it, and can make it again. So it is plain varints, and another form just needs another ending.
 //
 // Its name has the unit of its sums, the digest of their bins, the generations that it is for, the latest time

@@ -30,7 +30,8 @@ func (h *History) Sum(ctx context.Context, settled time.Time) error {
 	return err
 }
 
-// catalogs returns all of them by their networks' queries, from some day on, or none.
+// catalogs returns the catalogs from a given day on, by the first generation of their
+// network's query, with 0 for all other queries. On an error it returns no catalog.
 func (h *History) catalogs(ctx context.Context, from reading.Second) (catalogs map[uint64]*catalog, _ error) {
 	days, err := h.listBins(ctx, from, everything.to)
 	if err == nil {

@@ -14,14 +14,14 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// Before a merger gives up bins of suspended queries, it leaves a note in the folder of their day, so that answers can say why those are missing.
-// A note is named by its seconds, and lists first generations in JSON.
+// Before a merger gives up bins of suspended queries, it leaves a note in the folder of the bins' day, so that answers can say
+// why the bins are missing. A note is named by its seconds, and lists the queries' first generations in JSON.
 const (
 	suspendedFolder = "_suspended"
 	suspendedName   = "s%d-%d_%s"
 )
 
-// NoteSuspended stores that some queries' missing bins, of those that start in a span, are given up.
+// NoteSuspended records that the queries' missing bins which start between from and to are given up.
 func (h *History) NoteSuspended(ctx context.Context, generations []uint64, from, to reading.Second) error {
 	text, err := json.Marshal(generations)
 	for ; err == nil && from < to; from = from/day*day + day {

@@ -45,7 +45,7 @@ type wholeBins struct {
 	additionsEnd reading.Second // of the last bin of arrival that was added, or 0. Stored sums do not have it.
 
 	unfinished  int            // further bins, which lack an addition
-	lackingFrom reading.Second // the first bin of arrival that those lack, or 0
+	lackingFrom reading.Second // the first bin of arrival that the unfinished bins lack, or 0
 }
 
 func (w *wholeBins) add(other *wholeBins) {

@@ -68,8 +68,8 @@ func (b *bin) accountsFor(unreadSum uint64, old fingerprints) bool {
 	return unreadSum == b.unreadSum || unreadSum == withRepaired
 }
 
-// take gives the bin its rows. Of two copies it keeps the one that says more.
-// Rows without a vehicle are copies only if their speeds are the same too. Even then the other may be another vehicle's, so it is unreadable.
+// take gives the bin its rows. Of two copies of a row it keeps the copy that says more. Rows without a vehicle are copies only if
+// their speeds are the same too. Even then the second row may be another vehicle's, so it counts as unreadable.
 func (b *bin) take(rows []reading.Reading, seconds int) {
 	type entry struct {
 		fingerprint
@@ -172,11 +172,12 @@ func (b *bin) without(known fingerprints) *bin {
 	return &rest
 }
 
-// observedAnywhere allows for the unreadable rows that could belong to any query: those without a position, and those without a time.
+// observedAnywhere returns a bin's observed share, lowered for the unreadable rows that
+// could belong to any query: rows without a position, and rows without a time.
 func (im *Importer) observedAnywhere(h *held) float64 {
 	share := shareOf(im.usable, im.usable+im.timeless)
 	if h == nil {
-		// Each row without a time may have been the only one of a bin that has none.
+		// Each row without a time may have been the only row of a bin that now has no rows.
 		return min(share, 1-min(1, float64(im.timeless)/float64(im.rowless)))
 	}
 	return share * shareOf(h.rows(), h.rows()+h.unplaced)

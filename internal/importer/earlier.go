@@ -36,7 +36,7 @@ func (t *target) earlier(ctx context.Context, starts []int64) (map[int64][]api.M
 	return found, nil
 }
 
-// earlierOfBoth also returns those of the other target, if there is one.
+// earlierOfBoth returns the manifests of earlier imports, both for this target and for the other target, if there is one.
 func (t *target) earlierOfBoth(ctx context.Context, starts []int64) (own, beside map[int64][]api.Manifest, err error) {
 	if own, err = t.earlier(ctx, starts); err == nil && t.other != nil {
 		beside, err = t.other.earlier(ctx, starts)
@@ -111,13 +111,13 @@ func (t *target) match(ctx context.Context, b *bin, m *api.Manifest) (c comparis
 			different, lacked = old, old
 		}
 		c.parts, c.lacked, c.contradict = append(c.parts, old), append(c.lacked, lacked), append(c.contradict, 0)
-		// A part whose rows were all unreadable has no fingerprints, so only the rest of its import shows whose it is.
+		// A part whose rows were all unreadable has no fingerprints, so only the rest of its import shows which vehicles it is from.
 		anothers := len(old) == 0 && kin != sameVehicles && (part.Unreadable == nil || *part.Unreadable > 0)
-		// Further files that have a part's readings, and not its unreadable rows, may be only some of those that it came from.
-		// But they are those files mended if they correct it, or have a reading for each such row and are otherwise like its import.
+		// Additional files that have a part's readings, but not its unreadable rows, may be only some of the files that the part came from. They count as the
+		// same files, mended, if they correct the part, or if they have a reading for each unreadable row and otherwise match its import.
 		mended := len(different) > 0 || !t.unlike[part.Import] && len(own)+b.unreadableRows() == len(old)+unreadableRows(m, i)
 		lacksUnreadable := t.Additional && !mended && (len(old) > 0 || len(own) == 0) && b.unreadableRows() < unreadableRows(m, i)
-		if t.Additional && part.UnreadSum != 0 { // Only parts of earlier versions need those guesses.
+		if t.Additional && part.UnreadSum != 0 { // Only parts that earlier releases stored need the guesses above.
 			anothers, lacksUnreadable = false, !b.accountsFor(part.UnreadSum, old)
 		}
 		c.same += len(old) - len(different)
@@ -161,12 +161,12 @@ type overlap struct {
 	lacked        int // readings from between the files' first and last
 	firstLackedMS int64
 	overUnread    int  // readings of the files in bins where it had only unreadable rows
-	unreadBins    int  // those bins, unless its rows are known to be far fewer
+	unreadBins    int  // the number of such bins, unless the import's rows are known to be far fewer
 	unlike        bool // in some bin the files lack its readings, or have more than it had rows
 
-	shared, inPlace int     // reports that both have; and those of them whose positions have the same hash
-	sharedByChance  float64 // how many of those are to be expected of other vehicles
-	contradiction   error   // one of them
+	shared, inPlace int     // reports that both have; and how many of them have the same hash of the position
+	sharedByChance  float64 // how many shared reports are to be expected by chance, from other vehicles
+	contradiction   error   // one example of a contradiction
 }
 
 func (o *overlap) kinship() kinship {
@@ -197,10 +197,10 @@ func (t *target) judge(o *overlap) error {
 	return nil
 }
 
-// checkEarlier refuses files of which it cannot be told what they mean for earlier imports, before anything is stored.
+// checkEarlier refuses the files, before anything is stored, if it is unclear what they mean for earlier imports.
 //
-// Files that meet another import at its edges, or with a few strays, add to it. But if they are mostly of the same bins and lack some of
-// its readings, they may be a correction that has dropped those, or other vehicles.
+// Files that meet an earlier import only at its edges, or with a few strays, add to it. But files that cover mostly the same bins and lack some of
+// the import's readings are ambiguous: they may be a correction that has dropped those readings, or may be of other vehicles.
 func (t *target) checkEarlier(ctx context.Context, starts []int64) error {
 	overlaps := map[uint64]*overlap{}
 	days, ctx := errgroup.WithContext(ctx)

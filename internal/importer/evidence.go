@@ -20,7 +20,7 @@ type variety struct {
 	tilts, turns     bool // a heading other than 0; one over 6, which none has in radians
 }
 
-// headingCounts counts the rows that have a heading, and those whose heading is 0.
+// headingCounts counts the rows that have a heading, and the rows whose heading is 0.
 type headingCounts struct{ all, zero float64 }
 
 // writesZeroAtRest reports whether a heading of 0 is far commoner in standing rows than in moving ones, and by more than chance.

@@ -35,7 +35,7 @@ type zeroWatch struct {
 
 type zeroRun struct {
 	position      grid.Point
-	steps, astray int32 // with a heading of 0; and those that do not go north
+	steps, astray int32 // steps with a heading of 0; and how many of them do not go north
 	ended         bool  // it has stated another heading
 
 	stops        int32 // at which another heading became 0

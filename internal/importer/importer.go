@@ -64,7 +64,7 @@ type Importer struct {
 	files map[string]*file // by path
 
 	kinships map[uint64]kinship // of the earlier imports, by their ids
-	unlike   map[uint64]bool    // those from which the files differ by more than unreadable rows
+	unlike   map[uint64]bool    // the earlier imports from which the files differ by more than unreadable rows
 
 	bodyFromMS, bodyLastMS int64 // the first and last bin that do not have only strays
 
@@ -131,7 +131,7 @@ func (im *Importer) excludeTime(ms int64) string {
 	return ""
 }
 
-// add takes rows that exclude has let pass, and those that are unreadable. It is safe for concurrent use.
+// add takes the rows that exclude has let pass, and the unreadable rows. It is safe for concurrent use.
 func (im *Importer) add(rows []readfile.Row) error {
 	im.mu.Lock()
 	defer im.mu.Unlock()

@@ -7,7 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/quantile/area"
 )
 
-// mostCountBytes bounds the queries' bins of one batch, unless those of one start take more.
+// mostCountBytes bounds the memory of the queries' bins in one batch, unless the bins of a single start time take more.
 const mostCountBytes = 128 << 20
 
 // countBytes returns the most memory that the queries' bins of one start can take.

@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// withoutOutages looks for pauses that would be imported as empty roads, though the files' other days have traffic in those hours.
-// It is given the bins to import, and refuses them. But further readings cannot cover a period, so their pauses are left as they are.
+// withoutOutages looks for pauses that would be imported as empty roads, although the files' other days have traffic in the same hours. Given the start
+// of each bin to import, it refuses such pauses. An import of additional readings cannot cover a period, so its pauses are left as they are.
 func (im *Importer) withoutOutages(starts []int64) ([]int64, error) {
 	const tellingHours = 3 // A Sunday's service may begin that much later.
 	busy := map[int64]bool{}
@@ -19,7 +19,7 @@ func (im *Importer) withoutOutages(starts []int64) ([]int64, error) {
 	}
 	usual, withRows := usualHours(busy), slices.Sorted(maps.Keys(im.bins))
 	left := slices.Clone(starts)
-	var pauses []string // also those that stay missing, since to cover them would make them empty
+	var pauses []string // includes pauses that stay missing, since covering them would make them empty
 	for i := 1; i < len(withRows) && !im.covers(); i++ {
 		from, to, unusual := withRows[i-1]+im.binMS, withRows[i], 0
 		first, imported := slices.BinarySearch(left, from)

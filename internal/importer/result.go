@@ -11,19 +11,19 @@ import (
 
 // A Result is what has been imported so far.
 type Result struct {
-	Bins    int            `json:"bins"` // of each query, but for those that are Recorded
+	Bins    int            `json:"bins"` // for each query, not counting the bins under Recorded
 	FromMS  int64          `json:"from_ms"`
 	ToMS    int64          `json:"to_ms"`
-	Counted map[string]int `json:"counted"` // readings, by query; only those that got some bin are there
+	Counted map[string]int `json:"counted"` // readings by query; only queries that got some bin are listed
 
 	Repeats        int `json:"-"`
 	Conflicts      int `json:"-"`                         // repeats with another speed, which are not among the Repeats
-	KeptHeadings   int `json:"kept_headings,omitempty"`   // readings that got one from the vehicle's earlier readings
+	KeptHeadings   int `json:"kept_headings,omitempty"`   // readings that got a heading from the vehicle's earlier readings
 	ImportedBefore int `json:"imported_before,omitempty"` // readings that an earlier import had too
-	Corrected      int `json:"corrected,omitempty"`       // and those that it had with another speed or position
+	Corrected      int `json:"corrected,omitempty"`       // readings that an earlier import had with another speed or position
 	Strays         int `json:"strays,omitempty"`          // rows outside the time that the files cover; they and their bins are not among the above
 
-	WrongUnit      int             `json:"-"` // rows that were left out for it
+	WrongUnit      int             `json:"-"` // rows that were left out because their speeds are in another unit
 	FirstWrongUnit reading.Reading `json:"-"`
 
 	Thinned int            `json:"-"` // rows
@@ -50,7 +50,7 @@ type Result struct {
 type Archived struct {
 	Bins           int    `json:"bins"`
 	Readings       int    `json:"readings"`
-	ImportedBefore int    `json:"imported_before,omitempty"` // of those
+	ImportedBefore int    `json:"imported_before,omitempty"` // how many of Readings an earlier import had too
 	Recorded       Unused `json:"recorded,omitzero"`         // what was not imported, because the cluster has archived that time itself
 }
 

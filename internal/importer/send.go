@@ -41,7 +41,7 @@ type target struct {
 	oldestMS      int64
 	count         func(*bin) []history.Bin                      // one for each name
 	rows          func(*bin) []byte                             // nil unless it keeps the readings
-	onNetwork     func(*bin) ([]byte, history.Bin)              // for a network query, in place of those two
+	onNetwork     func(*bin) ([]byte, history.Bin)              // for a query on a network, instead of count and rows
 	finish        func(ctx context.Context, hourMS int64) error // if set, it makes the files of an hour from the parts
 	repeatsTotals bool                                          // another target says how many bins and repeats there were
 	note          func(updates []update, recorded map[string][]int64)
@@ -180,7 +180,7 @@ func (t *target) tooOld(starts []int64) int {
 // requestsAtOnce is how many a gateway serves from its store.
 const requestsAtOnce = 4
 
-// A limited cluster lets only so many large requests be under way.
+// A limited is a Cluster that bounds how many large requests are under way at once.
 type limited struct {
 	Cluster
 	turns chan struct{}
@@ -215,7 +215,7 @@ func (im *Importer) run(ctx context.Context, batch *batch, targets []*target) (e
 	if im.hasHeadings && im.mayLackHeading {
 		kept, err = im.completeHeadings(ctx, batch, bins)
 	}
-	for _, t := range slices.Backward(targets) { // The archive is first, since a query may get its bins from that.
+	for _, t := range slices.Backward(targets) { // The archive goes first, since a query may get its bins from the archive.
 		if old := t.tooOld(batch.starts); err == nil && old < len(bins) {
 			err = t.sendUntilTaken(ctx, batch.starts[old:], bins[old:])
 		}
@@ -300,7 +300,7 @@ func (t *target) sendBatch(ctx context.Context, starts []int64, bins []*bin) err
 		return err
 	}
 	if t.other != nil && t.other.rows != nil {
-		// Another import may have added to the archive meanwhile, and had its bins replaced by these.
+		// Another import may have added to the archive meanwhile, and this batch would then replace that import's bins.
 		if archived, err := t.other.earlier(ctx, starts); err != nil {
 			return err
 		} else if !reflect.DeepEqual(archived, beside) {

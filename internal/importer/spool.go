@@ -15,7 +15,7 @@ const mostInMemory = 2 << 20
 type spool struct {
 	most     int
 	inMemory int
-	unsaved  []*list // those with rows in memory
+	unsaved  []*list // the lists with rows in memory
 	file     *os.File
 	size     int64
 }

@@ -55,7 +55,7 @@ func (t *target) newPart(b *bin) *part {
 	return p
 }
 
-// newUpdate takes the manifests of this target, and those of the other.
+// newUpdate plans one bin's import, given the earlier manifests of this target and of the other target.
 //
 // A query may have missed an import that another query or the archive has had. Its bin is then made from the archive's rows, or else is a fragment.
 func (t *target) newUpdate(ctx context.Context, b *bin, earlier, beside map[int64][]api.Manifest) (u update, _ error) {

@@ -16,7 +16,7 @@ import (
 // WrongUnit is why the rows of some vehicles are left out.
 const WrongUnit = "of a vehicle whose speeds are far above or below its pace, as in another unit"
 
-// A vehicleSpan is one vehicle's day or hour. Vehicles are judged by those, since a device may be replaced or set up anew.
+// A vehicleSpan is one vehicle's day or hour. Each such period is judged separately, since a vehicle's device may be replaced or set up anew.
 type vehicleSpan struct {
 	vehicle          uint64
 	number, lengthMS int64

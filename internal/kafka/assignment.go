@@ -19,7 +19,7 @@ type quality struct {
 	at       time.Time
 }
 
-// The recent readings are those of about recentFor, and at least the last recentReadings.
+// Readings count as recent for about recentFor, and the last recentReadings always do.
 const recentFor, recentReadings = 5 * time.Second, 100
 
 func (q quality) with(good, bad int, now time.Time) quality {
@@ -31,7 +31,7 @@ func (q quality) with(good, bad int, now time.Time) quality {
 // isPoor reports whether a tenth are bad. Fewer may be strays, which must not mark a quiet topic for good.
 func (q quality) isPoor() bool { return 10*q.bad >= max(q.all, recentReadings) }
 
-// progress is that of the live reader in one partition.
+// progress is how far the live reader has come in one partition.
 type progress struct {
 	known      bool  // there has been a fetch or a look
 	reached    int64 // an offset

@@ -45,7 +45,7 @@ func (b *backlog) add(ranges ...offsetRange) {
 	}
 }
 
-// joined sorts ranges, and joins those that touch.
+// joined sorts ranges, and joins ranges that touch.
 func joined(ranges []offsetRange) []offsetRange {
 	slices.SortFunc(ranges, func(a, b offsetRange) int { return cmp.Compare(a.from.Offset, b.from.Offset) })
 	out := ranges[:1]
@@ -81,8 +81,8 @@ func newPass(ranges []offsetRange) *pass {
 	return p
 }
 
-// extend adds ranges to those that are still to be read, and reports whether the pass has to go back for them.
-// It never skips forward, so it misses no marker of an open transaction.
+// extend adds further ranges to be read, and reports whether the pass has to go back for
+// them. It never skips forward, so it misses no marker of an open transaction.
 func (p *pass) extend(ranges []offsetRange) (back bool) {
 	first := ranges[0].from
 	for _, s := range p.ranges {

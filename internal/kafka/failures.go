@@ -13,7 +13,8 @@ import (
 
 const (
 	warnEvery = 15 * time.Second
-	// An error lasts if it comes so many times over so long, with no pause that long. The library tries again every few seconds at most.
+	// An error counts as lasting once it has come lastingTimes times over lastingFor, with no
+	// pause of lastingFor. The library retries at least every few seconds.
 	lastingTimes, lastingFor = 4, 10 * time.Second
 )
 

@@ -34,8 +34,8 @@ func (s *Source) fillHeadings(r *reader, b batch) {
 	}
 }
 
-// mayBeOutOfOrder reports whether the readings of several partitions need sorting, since a vehicle's may be in any of them.
-// Those of a source that keeps up span too short a time for that to matter.
+// mayBeOutOfOrder reports whether the readings of several partitions need sorting, since one vehicle's readings may be in
+// any partition. While a source keeps up, a poll's readings span too short a time for their order to matter.
 func mayBeOutOfOrder(readings []reading.Reading) bool {
 	return slices.ContainsFunc(readings, func(r reading.Reading) bool { return track.MayChange(&r) }) &&
 		slices.MaxFunc(readings, byTime).Time-slices.MinFunc(readings, byTime).Time >= 1000

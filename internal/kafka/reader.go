@@ -14,7 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/model/track"
 )
 
-// A reader is one of a source's consumers: that of the live messages, or one of a backlog.
+// A reader is one of a source's Kafka consumers, either for the live messages or for a backlog.
 type reader struct {
 	consumer  *kgo.Client
 	unsettled atomic.Int64       // readings
@@ -23,7 +23,7 @@ type reader struct {
 	headings  *track.Filler
 	thinner   track.Thinner
 
-	streaks map[topicPartition]streak // Only the goroutine that polls uses these.
+	streaks map[topicPartition]streak // Only the goroutine that polls uses this field.
 }
 
 // A batch is what one poll returned.
@@ -62,7 +62,8 @@ func (s *Source) connect(r *reader, options ...kgo.Opt) (err error) {
 	return err
 }
 
-// decode decodes the partitions of a poll in parallel. It asks prepare how to do so for each in turn, and skips those for which that is nil.
+// decode decodes the partitions of a poll in parallel. It calls prepare for each partition
+// in turn to get its decoder, and skips a partition whose decoder is nil.
 func (r *reader) decode(fetches kgo.Fetches, prepare func(kgo.FetchTopicPartition) func() part) (b batch) {
 	var mu sync.Mutex
 	var decoding sync.WaitGroup

@@ -12,8 +12,8 @@ import (
 	"github.com/gridline/gridline/internal/load"
 )
 
-// seeds keeps a source's consumers away from those of its addresses that do not answer. Kafka stops naming a broker that hangs,
-// but the library goes on asking each seed in turn, and all its other look-ups wait meanwhile. It is safe for concurrent use.
+// seeds keeps a source's consumers away from seed addresses that do not answer. Kafka stops naming a broker that hangs, but the
+// library goes on asking each seed in turn, and all its other look-ups wait meanwhile. It is safe for concurrent use.
 type seeds struct {
 	mu        sync.Mutex
 	chosen    []string // none until a choice is made

@@ -117,7 +117,8 @@ func (s *Sink) Latest(ctx context.Context, createdMS map[string]int64) (latest m
 	return latest, since, err
 }
 
-// readPart notes the answers between some offsets that are later than those known. It returns the time of each partition's first message there.
+// readPart reads the answers between the offsets from and to, and puts each in latest if it is later than
+// the answer there. It returns the time of each partition's first message in that range.
 func (s *Sink) readPart(ctx context.Context, from, to map[int32]int64, latest map[string]api.Answer) (oldest map[int32]time.Time, _ error) {
 	const patience = 30 * time.Second
 	unread := map[int32]kgo.Offset{}

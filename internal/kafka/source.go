@@ -42,9 +42,9 @@ const (
 	brokerTimeout = 5 * time.Second
 	// endSlack is how near to a partition's end a fetch must come for the source to have caught up.
 	endSlack = 16
-	// Readings that missed late_s by farTooOld are not near those of a backlog that can be saved.
+	// A reading that missed late_s by farTooOld is far from any reading of the backlog that can still be saved.
 	farTooOld = time.Minute
-	// While so many of the live reader's readings are unsettled, it leaves those that are not live to the backlog.
+	// While maxUnsettled of the live reader's readings are unsettled, it leaves readings that are not live to the backlog.
 	maxUnsettled = 1 << 20
 )
 

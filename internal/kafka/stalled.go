@@ -9,7 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// maxStalled is how many readings of the backlog may be unsettled, with those that wait for a group that is down.
+// maxStalled is how many readings of the backlog may be unsettled, including readings that wait for a group that is down.
 const maxStalled = 4 * maxReplaying
 
 // A stalledBacklog is what the backlog's reader has passed over since some homes did not answer. Another reader sends those homes'

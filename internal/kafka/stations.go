@@ -63,12 +63,12 @@ func spread(urls []string) (some []string) {
 	return some
 }
 
-// follow takes up the city's new addresses and late_s.
+// follow adopts the city's new addresses and late_s.
 func (s *Stations) follow(c api.City) {
 	urls := load.Joined(load.URLsOf(c))
 	s.Leases.SetStations(urls)
-	_ = s.sender.SetStations(spread(urls)) // With none, it keeps the old ones.
-	_ = s.sender.SetCity(c)                // Likewise.
+	_ = s.sender.SetStations(spread(urls)) // Given no stations, the sender keeps its old list.
+	_ = s.sender.SetCity(c)                // On an error, the sender keeps the old city.
 	if times := s.Schedule(); reading.Second(c.LateS) > times.Late() {
 		s.raised.Store(new(times.Raised(reading.Second(c.LateS), 0)))
 	}
@@ -135,8 +135,8 @@ func (s *Stations) send(ctx context.Context, readings []reading.Reading, tally *
 	return !unsettled.Load(), err
 }
 
-// settle sends readings, and sends those that were shed again for as long as they can count. It returns how many still could when it had to stop.
-// A backlog is read far faster than stations can take it, so they shed some of it even if they have room for the feed.
+// settle sends readings, and resends shed readings for as long as they can still count. It returns how many could still count when it had to
+// stop. A backlog is read far faster than stations can take it, so they shed some of it even if they have room for the feed.
 func (s *Stations) settle(ctx context.Context, readings []reading.Reading, tally *Tally) (left int, err error) {
 	for longest := firstPause; ; longest = min(2*longest, longestPause) {
 		sent := time.Now()

@@ -15,7 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/model/track"
 )
 
-// The outcomes of what is not sent. Those of the rest are the statuses that stations give.
+// The outcomes of readings that are not sent. For readings that are sent, the outcome is the station's status.
 const (
 	Bad     = "bad"     // it could not be read, or lacks a position, a time or a speed
 	TooOld  = "too_old" // it was beyond late_s when it was read; a message that was given up unread counts as one
@@ -30,7 +30,7 @@ type Report struct {
 
 	Unequal *track.Unequal `json:"unequal,omitempty"` // of all that was sent live lately
 
-	Delayed map[int]int64 `json:"delayed,omitempty"` // those of the saved that missed their seal, under the grace_ms that bounds them
+	Delayed map[int]int64 `json:"delayed,omitempty"` // saved readings that missed their seal, by the grace_ms that bounds them
 	schedule.Lateness
 }
 

@@ -18,7 +18,7 @@ type wait struct {
 	since    time.Time // when the first was sent, or some were last settled
 }
 
-// add counts readings that are sent, or with a negative number those that are done with.
+// add counts readings that have been sent or, with a negative number, readings that have been settled.
 func (w *waiting) add(home city.StationID, readings int, now time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -93,8 +93,8 @@ const (
 const (
 	// PeerQueueBytes is how much may wait to be sent to one peer. Further messages are dropped.
 	PeerQueueBytes = 16 << 20
-	// ForwardQueueBytes is the length of that queue at which a station stops adding readings to it.
-	// They wait in the station instead, where they can expire.
+	// ForwardQueueBytes is the length of a peer's queue at which a station stops adding
+	// readings to it. The readings wait in the station instead, where they can expire.
 	ForwardQueueBytes = 1 << 20
 	// ReplicationWindowBytes is how much of a group's log may have been sent to its backup and not yet acknowledged.
 	ReplicationWindowBytes = 4 << 20

@@ -83,7 +83,7 @@ func (f *feed) flush() {
 	f.sender.Submit(readings, settled)
 }
 
-// settleUnknown has the sender resend the readings that another way has left unknown.
+// settleUnknown has the sender resend the readings that another transport has left unknown.
 func (f *feed) settleUnknown(readings []client.Reading, statuses []client.ReadingStatus, settled func([]client.ReadingStatus)) {
 	var unknown []client.Reading
 	var places []int
@@ -98,7 +98,7 @@ func (f *feed) settleUnknown(readings []client.Reading, statuses []client.Readin
 	}
 	f.sender.Submit(unknown, func(again []client.ReadingStatus) {
 		for i, status := range again {
-			if status != client.Shed && status != client.Early { // Those speak only of the resend.
+			if status != client.Shed && status != client.Early { // Shed and Early describe only the resend, not the first try.
 				statuses[places[i]] = status
 			}
 		}
@@ -112,7 +112,7 @@ func (r request) settle(f *feed, statuses []client.ReadingStatus) {
 	var shed []int32
 	unknown, unsettled := 0, 0
 	var late schedule.Lateness
-	var greatestAge reading.Second // of those that are saved for the first time
+	var greatestAge reading.Second // among the readings that are saved for the first time
 	r.second.mu.Lock()
 	for i, index := range r.indexes {
 		if r.second.note(index, statuses[i]) {

@@ -33,7 +33,7 @@ func URLsOf(c api.City) (urls []string) {
 	return urls
 }
 
-// Joined returns each URL once, and leaves out those of stations that have not joined.
+// Joined returns each URL once, and leaves out the empty URLs of stations that have not joined.
 func Joined(urls []string) (joined []string) {
 	seen := map[string]bool{"": true}
 	for _, url := range urls {

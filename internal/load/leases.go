@@ -19,12 +19,12 @@ import (
 	"github.com/gridline/gridline/internal/model/lease"
 )
 
-// A renewal is offered to at most so many stations.
+// A renewal is offered to at most renewTries stations.
 const renewTries = 4
 
-// Leases renews those of a program's sources, at one station for as long as that works. It is safe for concurrent use.
+// Leases renews the leases of a program's sources, at the same station for as long as it answers. It is safe for concurrent use.
 type Leases struct {
-	// Sender, if set, is one that carries the readings. Nothing is renewed while it can open no stream, though plain requests may pass.
+	// Sender, if set, is the sender that carries the readings. No lease is renewed while it can open no stream, even if plain requests pass.
 	Sender *client.Sender
 
 	token  string
@@ -44,7 +44,7 @@ func NewLeases(stations []string, token string, security *tls.Config) *Leases {
 	return &Leases{token: token, client: &http.Client{Transport: transport, Timeout: lease.RenewTimeout}, stations: stations, taken: map[string]bool{}}
 }
 
-// SetStations replaces the stations, unless it is given none.
+// SetStations replaces the stations. An empty list is ignored.
 func (l *Leases) SetStations(stations []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -89,7 +89,7 @@ func NewSender(target *Target, options client.SendOptions) *Sender {
 	return s
 }
 
-// Dial discovers a running cluster's stations, and returns a Sender that is connected to them. It follows those that move until ctx ends.
+// Dial discovers a running cluster's stations, and returns a Sender that is connected to them. It follows stations that move, until ctx ends.
 func Dial(ctx context.Context, options client.Options) (*Sender, error) {
 	target, err := Discover(ctx, options)
 	if err != nil {
@@ -112,7 +112,7 @@ func (s *Sender) Follow(ctx context.Context, options client.Options) {
 			moved.URLs = urls
 			for i, f := range s.feeds {
 				if f.sender != nil {
-					_ = f.sender.SetStations(moved.urlsFor(i)) // with none, it keeps the old ones
+					_ = f.sender.SetStations(moved.urlsFor(i)) // given no stations, the sender keeps its old list
 				}
 			}
 		}
@@ -123,7 +123,7 @@ func (s *Sender) Follow(ctx context.Context, options client.Options) {
 func (s *Sender) SetCity(c api.City) {
 	for _, f := range s.feeds {
 		if f.sender != nil {
-			_ = f.sender.SetCity(c) // It keeps the last one.
+			_ = f.sender.SetCity(c) // On an error, the sender keeps the old city.
 		}
 	}
 }
@@ -213,7 +213,7 @@ type pacer struct {
 	phase    time.Duration
 	stations []int
 
-	coming []*StationSecond // for each part of each of those
+	coming []*StationSecond // for each part of each station
 	making sync.WaitGroup
 }
 

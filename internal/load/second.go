@@ -18,8 +18,8 @@ type StationSecond struct {
 
 	Readings   []client.Reading
 	ReceivedMS []uint32    // when the station receives each, from the second's start less the load's Ahead
-	Duplicates []int32     // indexes of those that its nearest neighbour receives too
-	Repeats    [2][]Repeat // that the station receives, and that its nearest neighbour does
+	Duplicates []int32     // indexes of the readings that its nearest neighbour receives too
+	Repeats    [2][]Repeat // the repeats that the station receives, and that its nearest neighbour receives
 	Statuses   []acks.Set
 	Ages       []uint16 // for each that was saved, as its acks stated it
 
@@ -178,7 +178,7 @@ func (s *timetable) fill(n int, item func(int) (index int32, tick int)) {
 
 func (s *timetable) ended() bool { return s.next == len(s.ticks) }
 
-// at returns those that are due at a tick. It must be called for every tick, in order.
+// at returns the indexes of the readings that are due at a tick. It must be called for every tick, in order.
 func (s *timetable) at(tick int) []int32 {
 	if s.ended() || int(s.ticks[s.next].tick) > tick {
 		return nil

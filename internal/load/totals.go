@@ -60,7 +60,7 @@ type Totals struct {
 	Acks      latency.Histogram // from when each reading was due to be sent, until its last ack
 	Lag       latency.Histogram // by how much the sender itself was behind at each tick
 
-	Delayed  map[int]int64 // of the saved, those that missed their seal, under the grace_ms that bounds them
+	Delayed  map[int]int64 // saved readings that missed their seal, by the grace_ms that bounds them
 	Lateness schedule.Lateness
 	// LongestHiddenMS is the longest time from the first ack of a delayed reading to the first cut-off that counts it.
 	LongestHiddenMS int64

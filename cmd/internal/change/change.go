@@ -80,14 +80,15 @@ func OfFigures(was, is api.Value) string {
 	return Chance
 }
 
-// OfParts tells a change from chance, by the same figure for each part of both periods. ByDays says which parts those must be.
+// OfParts tells a real change from chance, given the same figure for each part of both
+// periods. The parts are days if byDays is set, and otherwise quarter hours.
 func OfParts(was, is float64, byDays bool, before, after []Part) string {
 	kind := quarterOfDay
 	if byDays {
 		kind = kindOfDay
 	}
-	// A city has thousands of streets, so the odds of a false verdict must be long: the more so for a small change,
-	// and for quarter hours, which share their day's weather and events.
+	// A city has thousands of streets, so a false verdict must be very unlikely. The bar is higher for a
+	// small change, and for quarter hours, which share their day's weather and events.
 	shift, sigmas := shiftOf(before, after, kind)
 	least := notableMPS
 	if !byDays || sigmas < 4 {

@@ -26,7 +26,7 @@ func HoursOf(from, to time.Time, selected func(time.Time) bool) (hours Hours) {
 	return hours
 }
 
-// mostApart is the share of a period's time that may have no match in the other. It lets any month be compared with any other.
+// mostApart is the share of a period's time that may have no counterpart in the other period. It is large enough for any two months to be compared.
 const mostApart = 0.1
 
 // Unlike says why two periods cannot be compared. It is "" if they have the same mix of hours, and of weekdays, Saturdays and Sundays.

@@ -11,8 +11,8 @@ type Part struct {
 	Value float64
 }
 
-// shiftOf estimates by how much the parts after differ from those of their kind before. It also says how far that stands out
-// from their scatter, in standard deviations of a normal distribution.
+// shiftOf estimates by how much the parts after differ from the parts of the same kind before. It also says
+// how far the shift stands out from the scatter, in standard deviations of a normal distribution.
 //
 // It is Student's t test of the least squares fit of "value = level of the kind + shift". With one part of each kind, that is the paired test.
 func shiftOf(before, after []Part, kind func(time.Time) int) (shift, sigmas float64) {

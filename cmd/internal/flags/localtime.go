@@ -31,7 +31,7 @@ func (t LocalTime) Relative() bool {
 	return err == nil
 }
 
-// In returns the time in a zone. One that the clocks skip is the instant at which they do, and one that they repeat is the first.
+// In returns the time in a zone. A time that the clocks skip becomes the instant of the jump, and a time that occurs twice is the earlier of the two.
 func (t LocalTime) In(zone *time.Location) time.Time { return t.at(time.Now().In(zone)) }
 
 func (t LocalTime) at(now time.Time) time.Time {

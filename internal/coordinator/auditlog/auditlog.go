@@ -23,10 +23,10 @@ import (
 const (
 	// Prefix begins the key of each segment.
 	Prefix = "audit/"
-	// KeptBytes is how much of the newest entries the leader holds, although they are stored.
+	// KeptBytes is how many bytes of the newest entries the leader holds in memory, even after they are in the history store.
 	KeptBytes = 64 << 20
 
-	segmentBytes = 4 << 10 // the last segment is written again with each entry, until it has so many
+	segmentBytes = 4 << 10 // the last segment is rewritten with each entry, until it has this size
 	maxSubjects  = 500     // of one entry, so that it fits any store's row
 	pageBytes    = 256 << 10
 )
@@ -47,7 +47,7 @@ type segment struct {
 	Last     int64 // the number of its last entry
 	LatestMS int64
 	Entries  []byte         // in CBOR, one after another
-	Charged  map[string]int `cbor:",omitempty"` // bytes of those, by author
+	Charged  map[string]int `cbor:",omitempty"` // the entries' bytes, by author
 }
 
 // Load takes a stored row.

@@ -2,15 +2,16 @@ package auditlog
 
 import "time"
 
-// Two things bound what an author may add. The leader has to hold every entry until it is stored, so those are charged to their
-// authors. And nobody shall fill the store, so each has an allowance that comes back after ChargedFor.
+// Two limits bound what an author (a token) may add to the audit log. The leader must hold every entry in memory
+// until the entry is in the history store, so unstored entries are charged to their authors. And nobody may fill
+// the store, so each author has an allowance of bytes, which is renewed after ChargedFor.
 const (
 	ChargedFor     = 24 * time.Hour
 	allowanceBytes = KeptBytes
 
-	sharedBytes  = 2 * KeptBytes // of entries that are not stored
+	sharedBytes  = 2 * KeptBytes // the unstored entries of all authors together
 	mostBytes    = 3 * KeptBytes // the same, for administrators
-	reserveBytes = 64 << 10      // what each author has beyond those, so that nobody can keep others from working
+	reserveBytes = 64 << 10      // what each author may always add, so that no author can block the others
 )
 
 type charges struct {

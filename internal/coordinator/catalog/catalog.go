@@ -87,7 +87,7 @@ func (c *Catalog) endTime(now node.Now) int64 {
 	return c.Clock.Millis(now)
 }
 
-// DeleteQueries removes those of some queries that are still there.
+// DeleteQueries deletes the given queries, skipping any that are already gone.
 func (c *Catalog) DeleteQueries(now node.Now, b *state.Batch, refs []control.QueryRef) {
 	millis := c.endTime(now)
 	for _, ref := range refs {
@@ -197,15 +197,15 @@ func (c *Catalog) firstEnd(q *view.Query) reading.Second {
 	return (after/refresh + 1) * refresh
 }
 
-// handOver returns the time after which windows belong to the next generation of a query that is changed. That one takes over
-// those that still wait for their grace, if it has all their ends. Otherwise they stay with the old one, whose subscribers get a gap.
+// handOver returns the time after which windows belong to the next generation of a changed query. The next generation takes over the windows that still
+// wait for late readings, if it has a window at each of their ends. Otherwise they stay with the old generation, whose subscribers get a gap.
 func (c *Catalog) handOver(old, next *view.Query, millis int64) reading.Second {
 	sealed := c.sealedAt(millis)
 	if next.Refresh < 1 || old.Refresh%next.Refresh != 0 {
 		return sealed
 	}
 	until := sealed - old.Delay
-	for _, g := range old.Earlier() { // whose gap has been given
+	for _, g := range old.Earlier() { // subscribers have already had a gap for these generations
 		until = max(until, min(g.Until, sealed))
 	}
 	return until

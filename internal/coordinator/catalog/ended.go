@@ -19,10 +19,10 @@ const (
 
 // An endedLog writes the records of package ended, and drops the oldest.
 type endedLog struct {
-	records        []endedRecord // those that are committed, oldest first
-	queries, bytes int           // their sums
+	records        []endedRecord // the committed records, oldest first
+	queries, bytes int           // totals over records
 
-	batch   *state.Batch // the newest that a query has ended in
+	batch   *state.Batch // the newest batch in which a query has ended
 	written int          // how many full records it has
 }
 
@@ -31,7 +31,7 @@ type endedRecord struct {
 	queries, bytes int
 }
 
-// note records that a query ends at some time, if a stream can lose it by that. Next takes its id, or is nil.
+// note records that a query ends at the given time, if that takes it out of any stream. next is the query that takes over its id, or nil.
 func (l *endedLog) note(b *state.Batch, q, next *view.Query, millis int64) {
 	if !q.LeavesStreams(next) {
 		return

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	maxNetworks       = 64 // with the deleted ones, of which the oldest gives way
+	maxNetworks       = 64 // including deleted networks, the oldest of which is dropped to make room
 	maxNetworkQueries = 64
-	// A row has so many versions. An older one is forgotten only once no window or bin can need it.
+	// A network's row has at most maxVersions versions. An older version is forgotten only once no window or bin can need it.
 	maxVersions = 64
 
 	// A new version comes into force after this long, and a second more for so many segments. By then the nodes have loaded it.

@@ -70,7 +70,7 @@ func (k *roomKeeper) applyView(u *view.Update) {
 		delete(k.recordSizes, key)
 	}
 	for key, value := range u.Records.Put {
-		if ended.IsRecord(key) || strings.HasPrefix(key, access.RenewalPrefix) { // These have a bound of their own.
+		if ended.IsRecord(key) || strings.HasPrefix(key, access.RenewalPrefix) { // Such records have a bound of their own.
 			continue
 		}
 		k.recordBytes += len(key) + len(value) - k.recordSizes[key]

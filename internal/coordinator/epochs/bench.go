@@ -18,9 +18,9 @@ const (
 	firstBench = 4 * time.Second
 	maxBench   = 5 * time.Minute
 
-	// A disk is slow if its syncs take this much longer than slowFactor times those of the median station.
+	// A disk is slow if its syncs take slowSyncMS longer than slowFactor times the median station's.
 	slowSyncMS, slowFactor = 100, 4
-	// slowTicks is for how long it must be so in a pair, since the first figure may be from an earlier try.
+	// slowTicks is how long a disk must stay slow while its station is in a pair, since the first figure may be from an earlier try.
 	slowTicks = 3
 
 	// A heartbeat that arrives within timeToHear of an epoch's row may have been sent before the row reached the station.

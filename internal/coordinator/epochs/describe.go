@@ -125,7 +125,8 @@ func (g *group) describeNewest() string {
 	return fmt.Sprintf("It saves nothing until %s, because %s may go on until then beyond a cut.", clock(first), names(g.unheard(e)))
 }
 
-// unheard returns the members of a stopped epoch that are away, or else those that have yet to give evidence on it, or else all.
+// unheard returns the members that a stopped epoch waits for: the absent members if there are any,
+// else the members that have given no evidence on the epoch, else all members.
 func (g *group) unheard(e *epoch.Epoch) []city.StationID {
 	if away := g.away(e); len(away) > 0 {
 		return away
@@ -205,7 +206,7 @@ func (g *group) describeGivingUp(e *epoch.Epoch) string {
 			down = append(down, member.Machine)
 		}
 	}
-	flag, hosts := "--lost", down // That would also remove a machine which runs, so those are named afterwards.
+	flag, hosts := "--lost", down // --lost would also remove a running machine, so replaced machines are named only once no machine is down.
 	if down == nil {
 		flag, hosts = "--replaced", replaced
 	}
@@ -227,7 +228,7 @@ func (m *Manager) InDoubt() (n int) {
 	return n
 }
 
-// Lost counts those of them that waiting will not settle, since all their stations have replied.
+// Lost counts the unsettled epochs and old logs that waiting will not settle, since all their stations have replied.
 func (m *Manager) Lost(now node.Now) (n int) {
 	_, n = m.Upgrade.Count()
 	for _, g := range m.View.Groups {

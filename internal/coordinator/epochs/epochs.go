@@ -35,7 +35,7 @@ type Manager struct {
 	nodes.Cluster
 	oldData
 	committed *state.Progress
-	inherited epoch.Ceilings // those of the term's start
+	inherited epoch.Ceilings // the ceilings at the term's start
 
 	stations map[city.StationID]*station
 	awaited  map[city.StationID]awaited
@@ -50,7 +50,7 @@ type Manager struct {
 	news map[city.StationID]bool // the groups that should not wait for the next tick
 
 	disproofs map[city.StationID][]epoch.Stamp // by group, until it is next decided
-	masks     []control.Mask                   // that those have led to
+	masks     []control.Mask                   // the masks that the disproofs have led to
 
 	machinesSeen []city.StationID // one station of each, when seatsDue was worked out
 
@@ -67,7 +67,7 @@ type Manager struct {
 	seating     *seating      // of this tick, once it is needed
 }
 
-// NewManager returns the manager of a term that begins with some committed progress. It follows later changes of that.
+// NewManager returns the manager for a new term. The manager keeps the pointer to the committed progress, and so sees later commits.
 func NewManager(now node.Now, c nodes.Cluster, committed *state.Progress) *Manager {
 	return &Manager{
 		Cluster: c, oldData: newOldData(c.View), committed: committed, inherited: committed.Ceilings, records: loadRecords(now, committed), lastTick: now.Mono,
@@ -81,8 +81,7 @@ func NewManager(now node.Now, c nodes.Cluster, committed *state.Progress) *Manag
 // Due reports whether there is something to decide that should not wait for a tick.
 func (m *Manager) Due() bool { return m.timeKnown && len(m.news) > 0 }
 
-// Decide adds the manager's decisions to b: for every group at a tick, and otherwise for those with news.
-// Nothing may change b's groups afterwards.
+// Decide adds the manager's decisions to b: for every group at a tick, and otherwise for the groups with news. Nothing may change b's groups afterwards.
 func (m *Manager) Decide(now node.Now, b *state.Batch, tick bool) {
 	if tick || !m.timeKnown {
 		m.readTime(now)
@@ -170,8 +169,8 @@ func (m *Manager) isInherited(now node.Now, millis int64, clocks []int64) bool {
 	return false
 }
 
-// isCarried reports whether a new leader's time is that of the last grant, as all stations that have had one have carried it on.
-// They do so by their monotonic clocks, so a wrong wall clock has no part in it.
+// isCarried reports whether a new leader's time agrees with the time of the last grant, as carried forward by every live station
+// that had a grant. Stations carry that time by their monotonic clocks, so a wrong wall clock plays no part.
 func (m *Manager) isCarried(now node.Now, millis int64) bool {
 	var carried []int64
 	for _, member := range m.Registry.ByID {

@@ -187,7 +187,8 @@ func (g *group) lacksArrivals(id city.StationID) bool {
 	return len(g.View.City.Schedule.Later()) > 0 && (r == nil || r.Copying || !slices.Contains(g.row.Members, id))
 }
 
-// mayMove reports whether a station that could stay may give up its seat now. Mergers fetch from those that have the seats.
+// mayMove reports whether a station that could stay may give up its seat now. Mergers fetch frames
+// from the stations with seats, so a remaining member should have all the frames.
 func (g *group) mayMove(seats []city.StationID, leaving city.StationID) bool {
 	e := g.newest()
 	if e.Closed || e.Frozen {
@@ -198,7 +199,7 @@ func (g *group) mayMove(seats []city.StationID, leaving city.StationID) bool {
 		return id != leaving && r != nil && !r.Copying && slices.Contains(e.Members, g.processOf(id))
 	}
 	waited := reading.SecondOf(g.millis(g.now)-copyingWait.Milliseconds()) > e.First
-	return slices.ContainsFunc(seats, hasFrames) || waited && len(seats) == len(g.row.Members) // Then only one moves at a time.
+	return slices.ContainsFunc(seats, hasFrames) || waited && len(seats) == len(g.row.Members) // Then only one seat moves at a time.
 }
 
 // countGuests keeps one station from being every group's guest.

@@ -23,9 +23,9 @@ func (g *group) noteLost(e *epoch.Epoch, wait epoch.Wait) {
 	e.Lost, g.changed = lost, g.changed || lost != e.Lost
 }
 
-// narrowDoubt notes how far back the fenced epochs' doubt reaches, and gives up those whose members an operator has abandoned.
+// narrowDoubt notes how far back each fenced epoch's doubt reaches, and gives up the epochs whose members an operator has abandoned.
 func (g *group) narrowDoubt() {
-	// Up to its last grace, a ladder epoch's readings count as if they arrived in later epochs.
+	// The delayed readings of an epoch of 0.9.0 count as if they had arrived in later epochs, so its doubt cannot be narrowed.
 	afterUpgrade := g.row.Inherited != nil || slices.ContainsFunc(g.row.Epochs, func(e epoch.Epoch) bool { return e.Version == 0 && e.Members != nil })
 	for i := range g.row.Epochs {
 		e := &g.row.Epochs[i]

@@ -27,12 +27,12 @@ const (
 	releasesAtOnce = 32
 )
 
-// moves is an index of the committed homes.
+// moves indexes the committed moves of shards from one home group to another.
 type moves struct {
 	moving   []city.ShardID                  // in order
-	changing map[city.GroupID][]city.ShardID // those of them that each group gives or takes
-	given    map[city.GroupID][]city.ShardID // the shards that moves have given to each group, as far as those are remembered
-	named    map[city.GroupID]bool           // by any move that is remembered
+	changing map[city.GroupID][]city.ShardID // by group: the moving shards that it gives or takes
+	given    map[city.GroupID][]city.ShardID // by group: the shards that remembered moves have given it
+	named    map[city.GroupID]bool           // the groups that any remembered move names
 	seenAt   map[int64]time.Duration         // by revision: when this term first saw its moves wait
 }
 
@@ -88,7 +88,7 @@ func (m *Manager) shardsOf(e *epoch.Epoch) []city.ShardID {
 	return e.Homes()
 }
 
-// wantedShards returns, in order, those that the group's next epoch lists.
+// wantedShards returns, in order, the shards that the group's next epoch should list.
 func (g *group) wantedShards() []city.ShardID {
 	shards := g.shardsOf(g.newest())
 	for _, shard := range g.changing[g.id] {
@@ -142,7 +142,8 @@ func (m *Manager) firstOf(b *state.Batch, group city.GroupID, test func(*epoch.E
 	return 0
 }
 
-// revisionSeen returns one that the views of all stations have reached, or 0 while a station or a merger is silent. Those that are given up do not count.
+// revisionSeen returns a revision that the views of all stations have reached, or 0 while
+// a station or a merger is silent. Nodes that count as dead are ignored.
 func (m *Manager) revisionSeen(now node.Now) int64 {
 	seen := m.View.Revision
 	for _, member := range m.Registry.All {

@@ -5,7 +5,7 @@ import (
 	"github.com/gridline/gridline/internal/upgrade"
 )
 
-// oldData closes the Raft logs that groups kept before 0.8.0. A group gets its first epoch only after that.
+// oldData closes the Raft logs that groups kept before 0.8.0. A group gets its first epoch only once its old logs are closed.
 type oldData struct {
 	Upgrade *upgrade.Settler
 }

@@ -14,20 +14,22 @@ import (
 // This file ends the epochs in which no pair can go on. Fencing a healthy one loses nothing, but stops its group for some seconds.
 
 const (
-	// An epoch is fenced when it has made no progress for this long, while one of its stations was heard.
-	// That is long enough for the others to find a new leader.
+	// An epoch is fenced when it has made no progress for stalledAfter, while one of its stations
+	// was heard. That is long enough for the other stations to find a new leader.
 	stalledAfter = limits.CoordinatorTimeout + 300*time.Millisecond
-	// This is enough if one member has been replaced and just one is heard. That one is in any pair that is left, so it would report progress.
+	// lastPairAfter applies instead if one member has been replaced and just one member is heard.
+	// The heard member is in any pair that is left, so it would report progress.
 	lastPairAfter = stalledAfter / 2
-	// This takes its place while two members are heard, since they may only be slow.
+	// slowAfter applies instead while two members are heard, since they may only be slow.
 	slowAfter = 8 * time.Second
 	// A writer that has not ended its epoch this long after it was asked to does not hear the coordinators, or does not obey them.
 	endingWithin = 30 * time.Second
 	// An epoch that is this far behind, as after a leap of the clocks, is not left to make a frame of each second that it has missed.
 	maxBehind = epoch.MaxBehindMS * time.Millisecond
-	// An epoch is opened only this long before it starts, which lets its members hear of it. Until then one that returns can bring it nearer.
+	// An epoch is opened noticeMS before it starts, which lets its members hear of it, and no
+	// sooner: until then, a member that returns can bring the start nearer.
 	noticeMS = 2000
-	// Once the mergers have vouched for the members' disks, the next epoch starts sooner. So the leader waits this long for them.
+	// Once the mergers have vouched for the members' disks, the next epoch starts sooner. So the leader waits mergersWait for the mergers.
 	mergersWait = 2 * time.Second
 )
 
@@ -39,12 +41,12 @@ type watch struct {
 	term         uint32         // the last whose writer and backup are both known
 	stalledFor   time.Duration
 	endingFor    time.Duration
-	evidenceAt   time.Duration // when the first came, or 0
+	evidenceAt   time.Duration // when the first evidence came, or 0
 	wait         epoch.Wait    // why it is not closed, once it is fenced
 
-	mergersDue    bool  // one may be about to say what it has seen
+	mergersDue    bool  // a merger may be about to report what it has seen
 	recorded      bool  // its record has risen, so the leader's monotonic clock bounds its time
-	clocksReached int64 // a time that mergers' seals or the ceilings show, if that was ahead of the stations' time
+	clocksReached int64 // a time that mergers' seals or the ceilings show, if it was ahead of the stations' time
 	notesAhead    bool  // The stations' notes have shown such a time.
 }
 
@@ -57,13 +59,13 @@ func (m *Manager) watch(id epoch.ID) *watch {
 
 // A census counts an epoch's seats by what is known of them.
 type census struct {
-	heard    int // their stations are, with any process
-	fresh    int // of those, the ones that have not missed a heartbeat
-	running  int // their members are heard
-	possible int // their members are not known to have been replaced
+	heard    int // seats whose stations are heard, with any process
+	fresh    int // heard seats that have missed no heartbeat
+	running  int // seats whose member process is heard
+	possible int // seats whose member process is not known to have been replaced
 	banned   int
 
-	pairRuns, pairPossible bool // two of the running ones may form a pair; or of the possible ones
+	pairRuns, pairPossible bool // two of the running members may form a pair; two of the possible members may
 }
 
 func (g *group) census(e *epoch.Epoch) (c census) {
@@ -204,7 +206,7 @@ func (g *group) fence(e *epoch.Epoch, reason string) {
 	g.freeze(e)
 	e.Fenced, g.changed = true, true
 	if w := g.watch(e.ID); w.sealed < e.First && w.stalledFor >= slowAfter {
-		// They run, and yet never began: they cannot reach each other, or their clocks or disks are bad. So others get the next one.
+		// The members run, yet the epoch never began: they cannot reach each other, or their clocks or disks are bad. So other stations get the next epoch.
 		for _, p := range e.Members[1:] {
 			g.strike(g.now, p.Station)
 		}

@@ -133,9 +133,9 @@ func (m *Manager) RecordMerger(name string, seals []wire.SeenSeal) {
 	m.seen[name] = seen
 }
 
-// hearMergers writes into a fenced epoch's row how far any merger has seen it get, since they forget when they restart.
-// It returns those of the group's own that have yet to say. One that stays away is not waited for once another has replied.
-// Until then nobody could answer from the close, so the wait delays no answer.
+// hearMergers writes into a fenced epoch's row how far any merger has seen the epoch get, since mergers forget when they
+// restart. It returns the group's own mergers that have yet to report. A dead merger is not waited for once another has
+// replied. Until then nobody could answer from the closed epoch, so the wait delays no answer.
 func (g *group) hearMergers(e *epoch.Epoch) (awaited []string) {
 	w := g.watch(e.ID)
 	for _, seen := range g.seen {

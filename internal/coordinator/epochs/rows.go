@@ -34,11 +34,11 @@ func (m *Manager) oldestAsked() reading.Second {
 	return m.View.KeptFrom(schedule.Sealed(m.aged)-max(schedule.Retention(), schedule.Horizon())) - forgetMargin
 }
 
-// forgetOld drops the oldest epochs, once no node asks about their seconds. One that is still in doubt is lost.
+// forgetOld drops the oldest epochs, once no node asks about their seconds. An epoch that is still in doubt by then is lost.
 func (g *group) forgetOld() {
 	oldest := g.oldestAsked()
 	if len(g.row.Epochs) > 0 && g.row.Epochs[0].Version == 0 {
-		oldest -= g.View.City.Schedule.Late() // The readings that 0.9.0 saved in later graces arrive up to so long after their epoch.
+		oldest -= g.View.City.Schedule.Late() // The readings that 0.9.0 saved in later graces arrive up to late_s after their epoch.
 	}
 	for len(g.row.Epochs) > 1 && g.row.Epochs[0].End != 0 && g.row.Epochs[0].End < oldest {
 		e := g.row.Epochs[0]
@@ -50,7 +50,7 @@ func (g *group) forgetOld() {
 	}
 }
 
-// noteBorrowers adds to each home's row the groups that the plan asks it to lend to, so that partial views have those.
+// noteBorrowers adds to each home's row the groups that the plan asks it to lend to, so that stations with partial views get the borrowers' rows.
 func (m *Manager) noteBorrowers(b *state.Batch) {
 	for _, cell := range slices.Sorted(maps.Keys(b.Plan.Put)) {
 		for _, home := range m.View.Homes.Current([]city.ShardID{m.View.City.Shard(cell)}) {

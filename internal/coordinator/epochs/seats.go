@@ -60,8 +60,8 @@ func (m *Manager) seatingAt(now node.Now) *seating {
 	return m.seating
 }
 
-// runs reports whether a station may be given a seat for want of a better one.
-// After a change of leader or a cut, those that are heard first must not be taken for the only ones.
+// runs reports whether a station may be given a seat for want of a better station. It must have been alive for a while: after
+// a change of leader or a partition, the first stations to be heard must not be taken for the only ones.
 func (m *Manager) runs(now node.Now, id city.StationID) bool {
 	member := m.Registry.ByID[id]
 	return m.heard(now, id) != nil && !member.Draining && now.Mono-member.AliveSince > stalledAfter
@@ -93,7 +93,7 @@ func (s *seating) count(before, after []city.StationID) {
 	s.anyone.Count(before, after)
 }
 
-// addWhile adds those of some stations that pass a test, until there are three.
+// addWhile appends the candidates in from that pass the test, until the list has three stations.
 func addWhile(stations, from []city.StationID, test func(city.StationID) bool) []city.StationID {
 	for _, id := range from {
 		if len(stations) < city.GroupSize && !slices.Contains(stations, id) && test(id) {
@@ -191,7 +191,7 @@ func (g *group) hasPair(stations, seats []city.StationID) bool {
 	return len(stations) >= epoch.Copies && (!g.Topology.OnOneMachine(stations) || g.Topology.OnOneMachine(seats) || !g.hasSeveralMachines())
 }
 
-// Each group is looked at in one of so many ticks, since on a single machine all of them share one.
+// Each group's spread over machines is checked once in spreadTicks ticks, since on a single machine every group would need it at every tick.
 const spreadTicks = 8
 
 // spread moves one seat away from a machine or zone that has another. The seats were given to the stations that were there at the time.
@@ -252,7 +252,8 @@ func (m *Manager) seatsDueTo(now node.Now, id city.StationID) int {
 	return len(m.seatsDue[id])
 }
 
-// oneOfEachMachine returns stations that pass a test, of as many machines as a group needs. If its members share one, that includes one which has none.
+// oneOfEachMachine returns up to three stations that pass the test, each on a different machine. So if a
+// group's members share a machine, the result includes a machine without any member, if there is one.
 func (m *Manager) oneOfEachMachine(test func(*nodes.Member) bool) (stations []city.StationID) {
 	machines := map[string]bool{}
 	for _, member := range m.Registry.All {
@@ -314,8 +315,8 @@ func (g *group) substitute(seats []city.StationID, unwanted func(city.StationID)
 	return addWhile(s.addApart(s.anyone.Fill(next), seats, always), seats, always) // The last is for seats that already share a machine.
 }
 
-// goHome gives substitutes' seats back to the group's own station, and to the others that usually have them.
-// As many move at once as leaves one seat that has the frames.
+// goHome gives substitutes' seats back to the group's own station, and to its other usual
+// members. As many seats move at once as still leaves one member that has the frames.
 func (g *group) goHome(seats []city.StationID) []city.StationID {
 	usual := func(id city.StationID) bool { return id == g.own() || slices.Contains(g.row.InitialMembers, id) }
 	staying, back := slices.Clone(seats), []city.StationID{}
@@ -324,7 +325,7 @@ func (g *group) goHome(seats []city.StationID) []city.StationID {
 		if slices.Contains(seats, id) || slices.Contains(back, id) || !isWanted {
 			continue
 		}
-		// The seat is one whose station is away, or else a substitute's. The group's own station may take any.
+		// Take the seat of a substitute that is away, or else of any substitute. The group's own station may take any seat.
 		at := slices.IndexFunc(staying, func(other city.StationID) bool { return !usual(other) && g.heard(g.now, other) == nil })
 		if at < 0 {
 			at = slices.IndexFunc(staying, func(other city.StationID) bool { return !usual(other) && g.mayMove(staying, other) })

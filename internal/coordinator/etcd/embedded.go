@@ -62,7 +62,7 @@ type Config struct {
 	Election  time.Duration     // silence after which a member stands for election; 0 for the default
 	Log       *slog.Logger
 
-	// Several members need both of these.
+	// ClusterKey and ClusterOf are required if there are several members.
 	ClusterKey string           // of the row that creates a cluster
 	ClusterOf  func(Row) string // the id in that row
 

@@ -12,8 +12,8 @@ import (
 // Each member of an external etcd is asked this often whether it serves, and has this long to reply.
 const servingProbe = time.Second
 
-// servingMembers keeps a client's calls to those members of an external etcd that can serve them. The client takes its members
-// in turn, and by itself leaves out only one that it cannot connect to: not one that is cut off from the others, or hangs.
+// servingMembers directs a client's calls to the members of an external etcd that can serve them. By itself the client takes the members
+// in turn, and skips only a member that it cannot connect to, but not one that hangs or is cut off from the others.
 type servingMembers struct {
 	client *clientv3.Client
 	all    []string

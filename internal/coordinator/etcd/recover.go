@@ -130,7 +130,7 @@ func (e *Embedded) open() error {
 		return err
 	}
 	if _, err := membershipOf(memberFolder(e.config.Dir).path("snap", "db"), e.config.Peers); errors.Is(err, errTooFewPeers) {
-		return errTooFewPeers // or the folder would pass for a damaged one, and two from before it could outvote it
+		return errTooFewPeers // Otherwise the folder would pass for a damaged one, and two older folders could outvote it.
 	}
 	log, generation := e.inspect()
 	if log.Damage != "" {

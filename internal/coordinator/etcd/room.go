@@ -53,7 +53,7 @@ func (o *External) makeRoom(ctx context.Context) error {
 	return makeRoom(ctx, o.client, func(ctx context.Context) (err error) {
 		for _, endpoint := range o.urls {
 			try, cancel := context.WithTimeout(ctx, requestTimeout)
-			_, failure := o.client.Status(try, endpoint) // a call to one that is down would wait for it
+			_, failure := o.client.Status(try, endpoint) // Defragmenting a member that is down would wait for it.
 			cancel()
 			if failure == nil {
 				_, failure = o.client.Defragment(ctx, endpoint)

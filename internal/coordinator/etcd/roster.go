@@ -10,9 +10,9 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 )
 
-// A Roster is the list of coordinators, as one of them knows it. Its methods do not wait.
+// A Roster is the list of coordinators, as one coordinator knows it. Its methods do not block.
 type Roster interface {
-	// Seats returns all coordinators by name, those that were removed included. It is empty if only the flags say who they are.
+	// Seats returns all coordinators by name, including removed coordinators. It is empty if only the flags say who they are.
 	Seats() []Seat
 	// CheckOrder says why Order would refuse an order.
 	CheckOrder(Order) error

@@ -12,8 +12,9 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
-// Raft keeps a leader for as long as its heartbeats are answered, and those are small. A leader that loses large packets can then neither commit
-// nor be sent requests. Nor can it hand over, which takes a follower with its whole log. So it falls silent until the others have elected another.
+// Raft keeps a leader for as long as its heartbeats are answered, and heartbeats are small. A leader whose link loses
+// large packets stays leader, but can neither commit nor be sent requests. Nor can it hand over, which needs a follower
+// with its whole log. So it falls silent until the other members have elected a new leader.
 
 const (
 	echoPath  = "/gridline/echo"

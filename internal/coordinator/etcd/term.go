@@ -39,7 +39,7 @@ const (
 var (
 	// ErrDeposed means that another coordinator has begun a term.
 	ErrDeposed = errors.New("another coordinator has become the leader")
-	// ErrDamaged means that the rows are not those that were written.
+	// ErrDamaged means that the rows which were read differ from the rows that were written.
 	ErrDamaged = errors.New("etcd's rows do not match their digest")
 )
 
@@ -58,7 +58,7 @@ type Backend interface {
 	Campaign(ctx context.Context, follow func(leader string)) (*Term, error)
 	// ReadLocal returns the rows whose keys have a prefix. It needs no leader, and may be out of date.
 	ReadLocal(ctx context.Context, prefix string) ([]Row, error)
-	// HandOver asks another coordinator to lead. It reports whether one may, once this one has resigned.
+	// HandOver asks another coordinator to lead. It reports whether another may lead, once this coordinator has resigned.
 	HandOver(ctx context.Context) bool
 	// Obstacle says, for the operator, why this coordinator can neither lead nor follow. It is usually empty.
 	Obstacle() string

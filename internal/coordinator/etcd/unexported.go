@@ -10,7 +10,8 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 )
 
-// etcd has no calls for these, so they reach into its server's fields. Every test of a member that leaves Raft fails if those change.
+// etcd exports no way to do the following, so these functions reach into its server's private
+// fields. If the fields change, every test of a member that leaves Raft fails.
 
 // lastInMemory is the end of the log as Raft had it, which includes all that the member has acknowledged.
 func (r *running) lastInMemory() quorum.Position {

@@ -112,8 +112,8 @@ func writeMembership(path string, log *raftLog, next quorum.Membership) error {
 	return nil
 }
 
-// replaceVoters changes the members of a database, and state with them. readdress then gives them their URLs.
-// Those that go are listed as removed, and their ids are not used again, since entries that are yet to be applied may name them.
+// replaceVoters changes the members in an etcd database, and updates state to match. readdress then gives the members their URLs. Members
+// that go are listed as removed, and their ids are not used again, since entries that are yet to be applied may name them.
 func replaceVoters(tx *bbolt.Tx, state *raftpb.ConfState, voters []string) (changed bool, _ error) {
 	bucket, removed := tx.Bucket(schema.Members.Name()), tx.Bucket(schema.MembersRemoved.Name())
 	members, err := readMembers(bucket)

@@ -92,8 +92,8 @@ func (r *Registry) mayBeOutvoted(now node.Now, millis int64) bool {
 // steadyAfter is how long a clock must have kept its offset to be steady, which takes three heartbeats.
 const steadyAfter = limits.MaxHeartbeatInterval * 3 / 2
 
-// keepTo reports whether most of the stations whose clocks say a time are steady.
-// Unless those are most of all stations, most of the centre's clocks must say it too, or they may be just the wrong ones.
+// keepTo reports whether a time can be trusted: most of the stations whose clocks show it must have been steady. If those stations are not
+// a majority of all stations, most of the centre's clocks must agree too, since the stations may be just the wrong ones.
 func (r *Registry) keepTo(now node.Now, millis int64) bool {
 	agreed, steady := 0, 0
 	for _, m := range r.ByID {
@@ -134,7 +134,7 @@ func (m *Member) says(now node.Now, millis int64) bool {
 	return m.Alive(now) && clustertime.Agree(now.Mono.Milliseconds()+m.ClockOffset, millis)
 }
 
-// Clocks returns the clocks of those of some stations that are alive, in Unix milliseconds.
+// Clocks returns the clock of each of the given stations that is alive, in Unix milliseconds.
 func (r *Registry) Clocks(now node.Now, stations []city.StationID) (clocks []int64) {
 	for _, id := range stations {
 		if m := r.ByID[id]; m != nil && m.Alive(now) {

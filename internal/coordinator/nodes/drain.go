@@ -68,7 +68,7 @@ func (r *Registry) FinishRemovals(now node.Now, b *state.Batch) {
 	}
 }
 
-// CoordinatorIsNeeded refuses to let a coordinator go. The others may wait for it after their next restart.
+// CoordinatorIsNeeded is the refusal to drain or forget a coordinator. The other coordinators might wait for it after their next restart.
 func CoordinatorIsNeeded(name string) *control.Failure {
 	return control.ErrConflict.WithDetail("%s is needed for as long as it is one of the coordinators: gridline coordinators remove %[1]s", name)
 }

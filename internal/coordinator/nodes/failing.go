@@ -20,7 +20,7 @@ const (
 	minHealthyFor = 10 * time.Second
 	// A station that is behind for less than this is not lagging. It may just have joined a group.
 	laggingAfter = 5 * TickInterval / 2
-	// A member is behind if its newest frame is so many seconds older than its leader's. Nothing else shows that of a spare.
+	// A member is behind if its newest frame is maxFramesBehind seconds older than its writer's. Nothing else shows that a spare is behind.
 	maxFramesBehind = 10
 )
 

@@ -20,7 +20,7 @@ const (
 // flaps is a station's record of lapses.
 type flaps struct {
 	lapses   int
-	counted  int // of those, for the silence that it is in
+	counted  int // the lapses already counted for the current silence
 	heardFor time.Duration
 	flapping bool
 }

@@ -34,7 +34,7 @@ func (r *Registry) Report(now node.Now, station, group city.StationID) *wire.Gro
 	return nil
 }
 
-// GroupLeader returns the station that says it leads a group. If several do, it is the one with the newest seal.
+// GroupLeader returns the station that says it leads a group. If several say so, the station with the newest seal wins.
 func (r *Registry) GroupLeader(now node.Now, group city.StationID) (leader city.StationID, reported *wire.GroupLoad) {
 	for _, id := range append(slices.Clip(r.view.Groups[group].Members), r.leads[group]) {
 		if g := r.Report(now, id, group); g != nil && g.Leading && (reported == nil || g.Sealed > reported.Sealed) {

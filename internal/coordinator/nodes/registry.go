@@ -87,7 +87,7 @@ type Registry struct {
 
 	ByName  map[string]*Member
 	All     []*Member // in order of arrival, so that iteration is deterministic
-	Central []*Member // those that are not stations, in the same order
+	Central []*Member // the members that are not stations, in the same order
 	ByID    map[city.StationID]*Member
 	joining map[string]joinRequest
 	leads   map[city.StationID]city.StationID // by group: the station that last said it leads, which may have no seat

@@ -11,7 +11,7 @@ import (
 const (
 	// A station that knows its uplink leaves the plain form when a second's frames take longer than this.
 	slowUplink = 0.035 // seconds
-	// A group returns to a larger form once there has been room for that for this long.
+	// A group returns to a larger form of frame once its uplink has had room for that form for formHold.
 	formHold = 20 * time.Second
 )
 

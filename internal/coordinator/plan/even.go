@@ -20,7 +20,7 @@ const (
 type census struct {
 	seats, writes map[city.StationID]int
 	fit           map[city.StationID]bool
-	free          int // So many groups cost a station nothing. To spread hubs further would add syncs and wake-ups, and undo their placing.
+	free          int // A station can have this many groups at no cost. Spreading hubs further would add syncs and wake-ups, and undo their placement.
 }
 
 func (c *census) add(members []city.StationID, n int) {

@@ -54,7 +54,8 @@ func (top *Topology) Outdated(l view.Layout, usable []view.Node, leaving func(me
 	return short && spares > 0 || min(len(usable)/2, len(top.shards)) > len(l.Territories) || !short && couldSeparate(l, usable)
 }
 
-// couldSeparate reports whether new pairs would share fewer machines and zones than those of a layout, whose mergers are all usable.
+// couldSeparate reports whether pairing the mergers anew would give pairs that share fewer
+// machines and zones than the layout's pairs. All the layout's mergers must be usable.
 func couldSeparate(l view.Layout, usable []view.Node) bool {
 	sites := map[string]*site{}
 	for _, n := range usable {

@@ -52,7 +52,8 @@ type option struct {
 	bytes float64
 }
 
-// options returns those that the mode allows, from the largest to the smallest, and the readings a second that they are for.
+// options returns the forms of delivery that the mode allows, from the largest to the
+// smallest, and the readings a second for which their sizes are estimated.
 func (p *Planner) options() (options []option, readings float64) {
 	most := p.settings.ErrorBudget
 	for _, d := range []view.Delivery{

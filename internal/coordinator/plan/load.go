@@ -17,7 +17,7 @@ type resource int
 const (
 	cpu       resource = iota // cores
 	uplink                    // bytes a second
-	switching                 // punctual readings a second that a hub writes. If it dies, answers wait while its backup decodes those of the open seconds and sends them to the spare.
+	switching                 // punctual readings a second that a hub writes. If it dies, answers wait while its backup decodes the readings of the open seconds and sends them to the spare.
 	resources
 )
 

@@ -33,8 +33,8 @@ type Settings struct {
 
 // Watermarks, as fractions of a station's limit. The gaps between them keep the plan from flapping.
 const (
-	highMark       = 0.8  // load is moved off a station above this
-	targetMark     = 0.6  // until it is down to this; destinations are filled up to this
+	highMark       = 0.8  // load is moved off a station above this mark
+	targetMark     = 0.6  // load is moved until the station is down to this mark; destinations are filled up to it
 	preferredMark  = 0.25 // destinations are first filled only to this, because transferred slots delay their own frames
 	lastResortMark = 0.7  // destinations are filled up to this if the station would otherwise stay above the high mark
 	lowMark        = 0.45 // slots return as long as their home stays below this

@@ -169,7 +169,7 @@ func (pr *proposal) share(g *group, cell grid.Cell) share {
 	return s
 }
 
-// shares returns those of a group's shares that are known to have readings.
+// shares returns the group's shares of cells that are known to have readings.
 func (pr *proposal) shares(g *group) (shares []share) {
 	cells := slices.Clone(g.cellsIn)
 	for _, c := range g.cells {

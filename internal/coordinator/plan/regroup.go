@@ -15,9 +15,9 @@ import (
 // each station's group keeps its own shard. A data centre has a group for each station. See journal/groups.md.
 
 const (
-	// A hub needs a whole core, and an uplink of so many bytes a second. It uses a sixth of that, which leaves room for a surge.
+	// A hub needs a whole core, and an uplink of hubUplink bytes a second. It uses a sixth of the uplink, which leaves room for a surge.
 	hubUplink = 200e6 / 8
-	// A hub is planned for so many readings a second, or for fewer if its frames would then take over hubFrameTime seconds to send.
+	// A hub is planned for hubReadings readings a second, or for fewer if its frames would then take over hubFrameTime seconds to send.
 	hubReadings, hubFrameTime = 100_000, 0.01
 	// It lends slots as it nears this many, though it could bear more, so that its death delays answers no longer than a station's would.
 	mostHubReadings = 3 * hubReadings
@@ -50,7 +50,7 @@ type WantedGroup struct {
 
 // A fleet is the stations that may have seats, and how many groups suit them.
 type fleet struct {
-	hosts  []*site // those that are wide enough for a hub
+	hosts  []*site // the stations whose uplinks are wide enough for a hub
 	groups int     // 0 if each shard should have the group of its own station
 	busy   float64 // the readings a second above which a group is worth relieving
 }
@@ -217,7 +217,8 @@ type overlap struct {
 	readings float64
 }
 
-// overlaps returns them with the largest first, but after all others those whose usual writer is no hub.
+// overlaps returns how much of each new part's load each current group has, the largest
+// overlap first. Groups whose usual writer is too narrow for a hub come last.
 func (p *Planner) overlaps(parts [][]*site, current map[city.GroupID][]*site) (all []overlap) {
 	for i, part := range parts {
 		sums := map[city.GroupID]float64{}
@@ -239,7 +240,7 @@ func (p *Planner) overlaps(parts [][]*site, current map[city.GroupID][]*site) (a
 	return all
 }
 
-// nearestFree returns the host that is nearest to the middle of some shards, among those that write the fewest groups.
+// nearestFree returns the host that is nearest to the middle of some shards, among the hosts that write the fewest groups.
 func nearestFree(shards, hosts []*site, writes map[city.StationID]int) city.StationID {
 	var middle site
 	for _, s := range shards {

@@ -20,7 +20,7 @@ const (
 	Alive
 )
 
-// Penalties for seating two stations in one group. Each outweighs the sum of those below it.
+// Penalties for seating two stations in one group. Each outweighs the sum of the penalties below it.
 const (
 	sharedMachine = 100_000
 	overfull      = 30_000 // of a station with maxSeats, or a zone of one station would be given every group
@@ -217,8 +217,8 @@ func (s *Seating) seatEach() map[city.StationID][]city.StationID {
 	return groups
 }
 
-// staggered swaps sites that are close in the list, so that those which are a third of it apart are also far apart across the city,
-// and have their rounds at about the same time.
+// staggered reorders the sites slightly. Sites that are a third of the list apart form a group, so it swaps neighbours in
+// the list until such sites are far apart in the city, and have their rounds at about the same time.
 func staggered(sites []*site) []*site {
 	const passes, reach = 2, 48
 	sites = slices.Clone(sites)

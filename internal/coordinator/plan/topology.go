@@ -26,9 +26,9 @@ type site struct {
 	along, across, diagonal, phase float64 // see city.City
 	radiusSquared                  float64 // of the distance to its farthest radio neighbour; negative if it is not in the city file
 	machine, zone                  string
-	narrow                         bool // the cluster has hubs, and its uplink or its cores will not do for one
+	narrow                         bool // the cluster has hubs, and this station's uplink or cores are too small for a hub
 	territory                      int
-	neighbours                     []*site // those within its radius
+	neighbours                     []*site // the sites within its radius
 }
 
 func (s *site) distance(t *site) float64 { return (s.x-t.x)*(s.x-t.x) + (s.y-t.y)*(s.y-t.y) }
@@ -40,8 +40,8 @@ func (s *site) near(t *site) bool {
 
 // A Topology knows the stations' positions, machines, zones and territories.
 type Topology struct {
-	mapped []*site // those of the city file, in its order
-	shards []*site // the same; but in a data centre they are no stations
+	mapped []*site // the stations of the city file, in the file's order
+	shards []*site // the same as mapped, except in a data centre, where shards are not stations
 	sites  map[city.StationID]*site
 }
 

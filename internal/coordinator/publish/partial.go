@@ -19,8 +19,8 @@ const stationsPerPass = 128
 type partialViews struct {
 	interests *interests
 	waiting   []*recipient
-	starting  []*recipient // those that need the cluster's row first, so that they do not hold up the others
-	cluster   wire.Encoded // that row, of which they take only the city file
+	starting  []*recipient // stations that still need the cluster's row, kept apart so that they do not hold up the others
+	cluster   wire.Encoded // the cluster's row, of which starting stations take only the city file
 }
 
 func (p *Publisher) isPartial(m *recipient) bool {

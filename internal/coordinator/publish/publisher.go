@@ -1,6 +1,6 @@
 // Package publish sends each node the changes to its view.
 //
-// Queries go in pieces (queries.go). Mergers get only those near their territories (areas.go). In a large city, stations
+// Queries go in pieces (queries.go). Mergers get only the queries near their territories (areas.go). In a large city, stations
 // get only the rows that concern them (interest.go, scope.go, partial.go).
 package publish
 
@@ -48,7 +48,7 @@ type delivery struct {
 
 	stale      bool          // of a partial view: rows that concern it may have changed after sent
 	hasCluster bool          // it has the cluster's row, so a partial snapshot is enough
-	referredAt time.Duration // since when it has been waiting for that
+	referredAt time.Duration // since when it has been waiting for the cluster's row
 }
 
 // A recipient is a node with the publisher's state for it.

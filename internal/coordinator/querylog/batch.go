@@ -19,10 +19,10 @@ type Batch struct {
 	log      *Log
 	revision int64
 	put      map[string]*view.Query
-	dropped  map[string]bool // before those are put
+	dropped  map[string]bool // applied before put
 	costs    map[string]int  // how each owner's total changes
 
-	onNetworks []string // the ids of such queries that have been put
+	onNetworks []string // the ids of the queries in put that are on a network
 
 	rewrites []rewrite
 	appended []*segment

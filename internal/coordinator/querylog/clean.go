@@ -17,7 +17,7 @@ const (
 	KeptTombstones      = 4096
 	queriesPerTombstone = 8
 
-	// So many neighbouring segments that fit in one are joined.
+	// A run of this many neighbouring segments is joined, if they fit in one segment.
 	fragments = 16
 	// cleanedBytes bounds what one commit rewrites.
 	cleanedBytes = 4 << 20
@@ -26,7 +26,7 @@ const (
 // A rewrite puts one segment in the place of some neighbours, without their dead entries.
 type rewrite struct {
 	old []*segment
-	new *segment // nil if they have no others
+	new *segment // nil if all their entries are dead
 }
 
 // Clean adds to the batch some of the rewriting that is due.
@@ -100,7 +100,8 @@ func (l *Log) expire(tombstone place, id string) {
 	}
 }
 
-// rows writes the new segment over the first old one. It says how far it reaches, so the others no longer count if they stay.
+// rows writes the new segment over the first old segment, and deletes the rest. The new segment says
+// how far it reaches, so old segments that survive a partial commit are ignored.
 func (r *rewrite) rows() (rows []etcd.Row) {
 	var live []Change
 	for _, s := range r.old {

@@ -9,11 +9,11 @@ import (
 	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
-// leftOver is what the first commit of a term puts right, in this order.
+// leftOver is the cleaning up that the first commit of a term must do, in the order of the fields.
 type leftOver struct {
 	replaced []string   // the keys of segments whose place another has taken
 	unsaved  []*segment // made of single rows
-	singles  []string   // the keys of those
+	singles  []string   // the keys of the single rows
 }
 
 func (o leftOver) rows() (rows []etcd.Row) {

@@ -9,8 +9,8 @@ import (
 // SinglePrefix begins the key of a row with one query, as versions before 0.8.0 wrote them. Its id follows.
 const SinglePrefix = "query/"
 
-// adopt appends the single rows, but for those that an unfinished commit has packed already.
-// Nothing else is written to the log until they are all gone.
+// adopt packs the rows with a single query into segments, skipping queries that an unfinished commit has
+// packed already. Nothing else is written to the log until all single rows are gone.
 func (l *Log) adopt(singles []Change) {
 	for _, c := range singles {
 		l.leftOver.singles = append(l.leftOver.singles, SinglePrefix+c.Query.ID)

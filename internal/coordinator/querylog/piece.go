@@ -7,7 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/querypack"
 )
 
-// A piece ends with the first commit that takes it over either of these. Entries that are passed over count too.
+// A piece ends with the first commit that takes it over either limit. Skipped entries count too.
 const (
 	pieceEntries = 4096
 	pieceBytes   = 1 << 20

@@ -114,7 +114,7 @@ func pack(first, through uint64, changes []Change) *segment {
 	return s
 }
 
-// packAfter packs changes into as many segments as they need, which follow some others.
+// packAfter packs changes into as many segments as they need, numbered after the existing segments in others.
 func packAfter(others []*segment, changes []Change) (segments []*segment) {
 	var number uint64
 	if len(others) > 0 {

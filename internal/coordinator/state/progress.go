@@ -28,7 +28,7 @@ const (
 	recordsPrefix = "sealed/"
 )
 
-// load takes a stored row, and reports whether it is one of these.
+// load takes a stored row, and reports whether the row belongs to Progress.
 func (p *Progress) load(key string, value []byte) (taken bool, _ error) {
 	if key == ceilingsKey {
 		return true, decoding.Unmarshal(value, &p.Ceilings)

@@ -43,7 +43,8 @@ const (
 
 var topicNames = [topics]string{"node", "group", "plan", "token", "layout", "cluster", "query", "record", "delivery", "home"}
 
-// writeOrder has the homes before the cluster too. A topic's number is stored, so it cannot say that.
+// writeOrder is the order in which topics are written. Homes must come before the cluster
+// too, but a topic's number is stored, so the constants cannot be reordered.
 var writeOrder = [topics]Topic{NodeTopic, GroupTopic, HomeTopic, PlanTopic, TokenTopic, LayoutTopic, ClusterTopic, QueryTopic, recordTopic, deliveryTopic}
 
 // A table moves one topic's rows between updates, views and the store.

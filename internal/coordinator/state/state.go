@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// format is the version of the stored rows. Those of earlier versions can be read too.
+	// format is the version of the stored rows. Rows of earlier versions can be read too.
 	format  = 6
 	headKey = "head"
 	// KeptTombstones is how many removed rows of a topic are remembered. A node that has missed more gets a full view.
@@ -194,7 +194,7 @@ type Batch struct {
 	expired  [topics][]string // the ids of tombstones to delete
 	retired  []string
 	base     *State
-	shelves  map[city.StationID]shelf // those that its rows change
+	shelves  map[city.StationID]shelf // the shelves that the batch's rows change
 }
 
 // NewBatch returns an empty batch for the next revision.

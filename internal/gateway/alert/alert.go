@@ -26,23 +26,23 @@ import (
 	"github.com/gridline/gridline/internal/model/answer"
 )
 
-// A Rule is a rule as it is saved. It never changes: one made again under the same id has another CreatedMS.
+// A Rule is an alert rule as it is saved. It never changes: a rule that is made again under the same id has another CreatedMS.
 type Rule struct {
 	ID        string `json:"id"`
 	CreatedMS int64  `json:"created_ms"`
 	Owner     string `json:"owner,omitempty"` // the name of the token that made it
 	api.Rule
-	OnNetwork bool `json:"on_network,omitempty"` // its query was on one when it was made
+	OnNetwork bool `json:"on_network,omitempty"` // its query was on a road network when the rule was made
 
-	limitMPS   float64    // in a copy that is made for one query: its posted limit, or its usual speed if the rule goes by that
-	window     windowFlow // and the window that is being judged
+	limitMPS   float64    // in a copy of the rule for one query: the query's posted limit, or its usual speed if the rule compares with that
+	window     windowFlow // in such a copy: the window that is being judged
 	meanByTime float64    // of that window, in m/s
 }
 
 // WatchesMany reports whether the rule has a state for each of many queries or segments.
 func (r *Rule) WatchesMany() bool { return r.Selector != "" || r.OnNetwork }
 
-// WithUsual returns the rule as it applies to a place with some usual speed, which is 0 if it has none.
+// WithUsual returns the rule as it applies to a place with the given usual speed, which is 0 if the place has none.
 func (r Rule) WithUsual(mps float64) *Rule {
 	r.limitMPS = mps
 	return &r
@@ -109,7 +109,7 @@ type State struct {
 
 	CutoffMS   int64 `json:"cutoff_ms,omitempty"`  // of that breach
 	Final      bool  `json:"final,omitempty"`      // no late reading could add to it
-	Standstill bool  `json:"standstill,omitempty"` // it was one
+	Standstill bool  `json:"standstill,omitempty"` // the newest breach was a standstill
 	Mixed      bool  `json:"mixed,omitempty"`      // data is missing because the query takes in another road
 
 	LimitMPS  float64 `json:"limit_mps,omitempty"`  // the query's, at the newest breach
@@ -118,7 +118,7 @@ type State struct {
 	Run   Run    `json:"run,omitzero"`
 	Queue *Queue `json:"queue,omitempty"` // of a bottleneck's episode
 
-	FirstKey uint64 `json:"first_key,omitempty"` // the query's, which tells it from another with the same id
+	FirstKey uint64 `json:"first_key,omitempty"` // the query's first key, which tells it from another query with the same id
 	DueMS    int64  `json:"due_ms,omitempty"`    // the end of its next window
 	UnseenMS int64  `json:"unseen_ms,omitempty"` // how much of the speed's episode does not count towards the hold time
 	EmptyMS  int64  `json:"empty_ms,omitempty"`  // since when no window has had a number, and no late reading has come
@@ -197,7 +197,7 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 	return s
 }
 
-// settle reports whether windows have lacked readings for so long that the first of them is final, and none has come for any.
+// settle reports whether windows have lacked readings for so long that the first such window is final, with no late reading for any of them.
 func (s *State) settle(unsettled bool, endMS int64, f answer.Flow) bool {
 	if !unsettled || f.Lagging {
 		s.EmptyMS = 0

@@ -29,16 +29,16 @@ type Bottleneck struct {
 	State
 }
 
-// JudgeBottlenecks returns the states of a rule's events after one more window, which has some slow segments, and then those of the events that begin.
-// It sorts the events, and returns them in that order.
+// JudgeBottlenecks advances a rule's open bottlenecks by one window, given the window's slow segments. It sorts open,
+// and returns the new states in that order, followed by the bottlenecks that begin in this window.
 func (r *Rule) JudgeBottlenecks(open []Bottleneck, whole *gateway.Event, slow []travel.Slow) (after []Bottleneck) {
 	q, m := whole.Query, whole.Table.Map
 	on, atMS := q.RoadsOf(m), (whole.Answer.End + q.Delay).Millis()
-	slices.SortStableFunc(open, func(a, b Bottleneck) int { // When two events join, one that fires must not give way to one that does not.
+	slices.SortStableFunc(open, func(a, b Bottleneck) int { // When two events join, a firing event must not give way to one that is not firing.
 		return cmp.Or(cmp.Compare(a.Speed.rank(), b.Speed.rank()), cmp.Compare(a.Speed.SinceMS, b.Speed.SinceMS))
 	})
 	events := make([]*travel.Event, len(open))
-	for i, b := range open { // An event keeps its first head, so that no other can begin under its name.
+	for i, b := range open { // An event keeps its first head segment, so that no other event can begin under its name.
 		events[i] = &travel.Event{Segments: append(slices.Clip(b.Queue.Segments), b.Segment), LastMS: b.Queue.LastMS}
 	}
 	var reader gateway.TrafficReader

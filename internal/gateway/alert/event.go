@@ -86,7 +86,7 @@ const (
 	notAnswered
 	limitChanged
 	roadMixed
-	// Superseded is for an alert whose cause, if it lasts, has another.
+	// Superseded ends an alert whose cause, if it lasts, is reported by another alert.
 	Superseded
 	joined
 )

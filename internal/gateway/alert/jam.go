@@ -21,7 +21,7 @@ type windowFlow struct {
 	answer.Flow
 	answer.Evidence
 	seconds int
-	step    int // its times are known to at most so many seconds
+	step    int // its readings' times are known to within this many seconds
 }
 
 // A Run is the readings of a breach that does not fire yet, since the last silence that was too long.
@@ -67,7 +67,8 @@ func (r *Rule) follow(s *State, endMS int64) {
 	}
 }
 
-// vagueMS is how much closer two readings may be than their steps: the first at the end of one, and the second at the start of another.
+// vagueMS is how much closer in time two readings may be than their steps are: the first
+// may be at the end of its step, and the second at the start of a later step.
 func (w *windowFlow) vagueMS() int64 { return 1000 * int64(max(w.step-1, 0)) }
 
 // runAfter returns what is left of a run in a window that is no breach. It waits through empty windows for the next report.
@@ -91,7 +92,7 @@ func (r *Rule) mayFire(s *State, a *api.Answer) bool {
 	if r.ReportS == 0 { // Nothing says that two reports are of one vehicle, so they may be any two stops.
 		reports = 2
 	}
-	// A breach that outlasts every window with one stop in it is also more than that, though some of its reports were not beyond.
+	// A breach that outlasts every window that one stop could be in is more than one stop, even if some of its reports were within the threshold.
 	outlastsStop := a.Count > answer.LeastOthers && a.EndMS-s.Speed.SinceMS > 1000*int64(r.window.seconds+answer.StopS)
 	return s.Run.Reports >= reports || outlastsStop || r.outweighsOneStop(a)
 }

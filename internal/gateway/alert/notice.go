@@ -41,7 +41,7 @@ func utc(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339)
 // MissedNotice says what a rule's receiver has missed.
 func (r *Rule) MissedNotice(m Missed) *Notification {
 	fromMS := m.FromMS
-	if m.Files > 0 { // Nothing says how old those were.
+	if m.Files > 0 { // Nothing says how old the alerts in the lost files were.
 		fromMS = r.CreatedMS
 	}
 	var causes []string

@@ -58,7 +58,7 @@ func (n *Notification) Size() int {
 	return size
 }
 
-// Format returns the format in which a rule's webhook is called: the one that it names, or else the one that its URL suggests.
+// Format returns the format in which a rule's webhook is called: the format that the rule names, or else the format that its URL suggests.
 func (r *Rule) Format() string {
 	if r.WebhookFormat != "" {
 		return r.WebhookFormat

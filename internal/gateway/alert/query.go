@@ -22,7 +22,7 @@ func Answered(r *api.Rule, p gateway.Place) bool {
 	return slices.Contains(p.Thresholds(&room), speed)
 }
 
-// Judge returns a place's state after one more of its answers, whose times it changes.
+// Judge returns a place's state after one more of its answers. It changes the answer's times.
 func (r *Rule) Judge(s State, p gateway.Place, a *api.Answer, flow answer.Flow) State {
 	q := p.Query
 	if gap := gateway.Reason(a.Reason); gap == gateway.Deleted || gap == gateway.Relabelled {
@@ -39,7 +39,7 @@ func (r *Rule) Judge(s State, p gateway.Place, a *api.Answer, flow answer.Flow) 
 	replaced := s.FirstKey != 0 && s.FirstKey != q.FirstKey()
 	if replaced {
 		s = State{CreatedMS: s.CreatedMS, EndMS: s.EndMS, Data: s.Data}
-		if r.Selector != "" || p.Map != nil { // A rule that names its query lacks data until the new one has some.
+		if r.Selector != "" || p.Map != nil { // A rule that names its query goes on lacking data until the new query has data.
 			s.Data = Episode{}
 		}
 	}
@@ -65,10 +65,11 @@ func (r *Rule) judge(s State, p gateway.Place, a *api.Answer, flow answer.Flow) 
 	case gap == gateway.Changed || gap == gateway.Expired:
 		return s.Skip(a.EndMS)
 	case r.Selector == "" && p.Map == nil:
-	// A selector may match thousands of these two kinds for good. Alerts for their missing data would hide a real outage.
+	// The two cases below are only for selectors and networks, which may match thousands of such
+	// places for good. Alerts for their missing data would hide a real outage.
 	case q.Mixed:
 		return State{CreatedMS: s.CreatedMS, EndMS: a.EndMS, NoVerdict: true, reason: roadMixed}
-	case a.IsMixed(): // A segment's next window may not be, so an alert that it has raised stays.
+	case a.IsMixed(): // A segment's next window may not be mixed, so an alert that the segment has raised stays.
 		s = s.Skip(a.EndMS)
 		s.Last, s.NoVerdict, s.Data = Uncertain, true, Episode{}
 		return s

@@ -96,7 +96,7 @@ type row struct {
 	WithoutTag *int64 `parquet:"without_tag"`
 }
 
-// The places of a row's cells, which are those of its fields.
+// The index of each cell in a row, in the order of the row's fields.
 const (
 	queryAt = iota
 	statusAt

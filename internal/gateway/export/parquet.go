@@ -36,8 +36,8 @@ type parquetWriter struct {
 	file    *parquet.GenericWriter[row]
 	batch   [width][]parquet.Value
 	texts   []byte               // of the batch
-	last    cells                // most repeat the one above
-	values  [width]parquet.Value // of those
+	last    cells                // the previous row; most cells repeat the cell above
+	values  [width]parquet.Value // the Parquet values of last
 	grouped int                  // rows in the open row group
 }
 
@@ -130,13 +130,13 @@ func (p *parquetWriter) copyGroups(groups []parquet.RowGroup) error {
 	return nil
 }
 
-// A conversion is how far a growing log has been made into Parquet for good. Only the rest need be encoded again.
+// A conversion records how much of a growing log has been converted to Parquet for good. Only the rest needs to be encoded again.
 type conversion struct {
 	logBytes int64              // after the header
 	groups   int                // of the Parquet file
-	ahead    []parquet.RowGroup // that follow those, and are in no file yet
+	ahead    []parquet.RowGroup // finished row groups that follow the file's, and are in no file yet
 
-	repeated time.Duration // what the last one spent on work that the next will do again
+	repeated time.Duration // time that the last conversion spent on work that the next will do again
 }
 
 // encodeAhead encodes some of a log's whole pieces, so that little is left for extend.

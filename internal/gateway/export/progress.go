@@ -81,8 +81,8 @@ func (all doubts) cut(a *api.Answer) bool {
 	return resume.Trim(a, had.endMS)
 }
 
-// readProgress scans a log. A power cut may have left its last answer without some rows, or with a partial row. But its query
-// may also have been changed to fewer percentiles. So its whole rows stay, and it is fetched again.
+// readProgress scans a log. A power cut may have left the last answer without some rows, or with a partial row. But a short answer may also be
+// whole, if its query was changed to fewer percentiles. So the answer's whole rows stay, and the answer is fetched again.
 func readProgress(log *os.File) (Progress, error) {
 	p := Progress{LastEndMS: map[string]int64{}, doubtful: doubts{}}
 	size, err := log.Seek(0, io.SeekEnd)
@@ -97,7 +97,7 @@ func readProgress(log *os.File) (Progress, error) {
 		query      string
 		firstEndMS int64 // of a gap
 		ok         bool
-		expected   int // rows, as in its ok answer before that
+		expected   int // how many rows the query's previous ok answer had
 	}
 	tails, last := map[string]*tail{}, new(tail)
 	err = readCSV(io.NewSectionReader(log, 0, p.completeBytes), func(r *cells) error {

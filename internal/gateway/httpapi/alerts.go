@@ -28,7 +28,7 @@ const (
 	maxRuleMemory   = 32 << 20
 	smallRuleMemory = 4 << 10
 
-	// These bound the rules that have a selector, and their matches all added up at the time when one is made.
+	// maxSelectorRules bounds the rules with a selector. maxMatches bounds the sum of their matches, and is checked when a rule is made.
 	maxSelectorRules = 100
 	maxMatches       = 2_000_000
 )

@@ -82,7 +82,7 @@ type Selection struct {
 	after *int64
 }
 
-// Resolve tells a time of 0 from none, and checks its unit.
+// Resolve tells an after_ms of 0 from an absent one, and checks its unit.
 func (in *Selection) Resolve(ctx huma.Context) []error {
 	if ctx.Query("after_ms") != "" {
 		in.after = &in.AfterMS

@@ -124,7 +124,7 @@ func (s *slowSearch) read(ctx context.Context, kept *history.History, period *hi
 		defer mu.Unlock()
 		if t.IsSlow(q.RoadsOf(p.Map).SlowMPS(p.Segment)) {
 			found.byStep[a.Step] = append(found.byStep[a.Step], travel.Slow{Segment: p.Segment, Traffic: t})
-		} else if t.State == travel.Unknown { // Some of its bins are stored, but they lack an addition, or the step lacks others.
+		} else if t.State == travel.Unknown { // Some of the segment's bins are stored, but a bin lacks its late readings, or the step lacks other bins.
 			found.stored--
 		}
 	})

@@ -25,7 +25,7 @@ const (
 	maxNameLength    = 300
 	defaultPatienceS = 5.0
 
-	// These bound the time that an area takes to compile, and its memory at a merger: about 8 MB, without its indexes.
+	// These limits bound the time that an area takes to compile, and its memory at a merger: about 8 MB, without its indexes.
 	maxCrossings   = 250_000
 	maxEdgesInCell = 20_000
 )

@@ -41,7 +41,7 @@ func costOf(q *view.Query, crossings int) int {
 		q.Kept/bytesPerCost + len(q.Request)/textPerCost
 }
 
-// heldSeconds is of how many seconds a merger holds a query's panes. Bins need those between its windows too.
+// heldSeconds returns for how many seconds a merger holds a query's panes. Bins also need the seconds between the query's windows.
 func heldSeconds(q *view.Query) int {
 	if q.KeepsHistory() {
 		return max(q.Window, q.Refresh)

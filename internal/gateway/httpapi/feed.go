@@ -28,7 +28,7 @@ type feed struct {
 	rows       gateway.Expander
 	more       bool // there is more to read at once
 
-	offset gateway.Offset // from before the events last read, and those that wait in rows
+	offset gateway.Offset // the position before the events that were last read, and before the events that wait in rows
 	ended  bool
 	stuck  atomic.Bool // it holds a query back, and has failed to catch up
 

@@ -183,7 +183,7 @@ func (b *backend) find(ctx context.Context, in *QuerySearch, whole bool) (places
 type shortlist struct {
 	limit, total int
 	found        []match
-	last         match // of those that the last cut kept
+	last         match // the last match that the latest cut kept
 }
 
 func (s *shortlist) add(m match) {

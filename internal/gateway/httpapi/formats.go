@@ -81,13 +81,13 @@ func (f *eventFormat) write() error {
 }
 
 const (
-	// A batch is sent once its columns have about so many bytes, which is 8,000 ordinary answers.
+	// A batch is sent once its columns have about batchBytes, which is 8,000 ordinary answers.
 	batchBytes = 2 << 20
 	// columnStreamBytes is the memory of a batch, with its room to grow, and of its compressor.
 	columnStreamBytes = 2*batchBytes + 1<<20
 	// batchGap is the least time between two batches that are not full. A batch costs both ends as much as a hundred answers do.
 	batchGap = minKeepAliveMS * time.Millisecond
-	// mostBatchGap is how long answers wait for more to fill their batch, while those keep coming.
+	// mostBatchGap is how long answers wait for their batch to fill, while more answers keep coming.
 	mostBatchGap = 100 * time.Millisecond
 )
 

@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// A reply is built in memory, so these bound it. The second allows any request for one query.
+	// A reply is built in memory, so its size is bounded. maxHistoryValues allows any request for a single query.
 	maxHistoryAnswers = 250_000
 	maxHistoryValues  = 256 * history.MaxSteps
 
@@ -186,7 +186,7 @@ type historyRequest struct {
 	format Output
 	ranked *ranking // nil unless it asks for a ranking
 
-	choice gateway.Choice             // among the segments of networks, besides those that are named
+	choice gateway.Choice             // selects segments of networks, besides the segments that are named
 	found  map[string][]gateway.Place // by query: the segments, if a search has found them already
 }
 
@@ -201,7 +201,7 @@ func (h *historyHandlers) answer(ctx context.Context, r *historyRequest) (*huma.
 	return answers.reply(ctx, r.format, r.GroupBy, r.ranked)
 }
 
-// prepare returns the queries of a request as its caller may see them, and a function that checks its period, or a part of that.
+// prepare returns the request's queries as its caller may see them, and a function that checks the request's period, or a part of the period.
 func (h *historyHandlers) prepare(ctx context.Context, r *historyRequest) (_ []gateway.Query, periodOf func(*api.HistoryRequest) (*history.Period, error), _ error) {
 	if _, _, err := h.Open(); err != nil {
 		return nil, nil, err
@@ -236,7 +236,7 @@ func (h *historyHandlers) periodOf(ctx context.Context, times *api.HistoryReques
 	return period, nil
 }
 
-// answers returns all steps of each place in turn. For a ranking it returns only those that it has not yet ranked.
+// answers returns all steps of each place in turn. For a ranking it returns only the answers that it has not yet added to the ranking.
 func (h *historyHandlers) answers(ctx context.Context, r *historyRequest) (historyEvents, error) {
 	queries, periodOf, err := h.prepare(ctx, r)
 	if err != nil {
@@ -264,7 +264,7 @@ func (h *historyHandlers) answers(ctx context.Context, r *historyRequest) (histo
 	return h.read(ctx, r, places, period, true)
 }
 
-// read returns the answers of some places. Those that are kept for the reply count against the request's memory.
+// read returns the answers of the given places. If keeps is set they stay for the reply, and count against the request's memory.
 func (h *historyHandlers) read(ctx context.Context, r *historyRequest, places []gateway.Place, period *history.Period, keeps bool) (historyEvents, error) {
 	replyBytes, err := replyBytesOf(places, period.Steps(), r.fields)
 	if err == nil && keeps {
@@ -380,7 +380,7 @@ func hasHad(q *view.Query, generation uint64) bool {
 	return generation == q.HistoryKey() || q.FirstKey() <= generation && generation <= q.Key
 }
 
-// hasLeft reports whether a deleted history is the one that a query had of its own, before a restore gave it another.
+// hasLeft reports whether d is the history that the query had of its own, before a restore gave it an earlier query's history.
 func hasLeft(q *view.Query, d *history.Deleted) bool {
 	return d != nil && d.FirstGeneration >= q.FirstKey() && d.FirstGeneration != q.HistoryKey()
 }

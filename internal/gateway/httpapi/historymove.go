@@ -118,7 +118,7 @@ func refusalOfTakeover(err error, cluster string) error {
 	return err
 }
 
-// ownKeys returns those of the standing and the deleted queries, in order.
+// ownKeys returns, in order, the keys of this cluster's standing and deleted queries.
 func (h *historyHandlers) ownKeys(ctx context.Context, kept *history.History) ([]uint64, error) {
 	keys, _, err := h.Census(ctx)
 	if err == nil {

@@ -71,9 +71,9 @@ func (h *historyHandlers) findHistory(ctx context.Context, in *struct {
 		return nil, err
 	}
 	if ranked != nil {
-		in.Limit = math.MaxInt // it is the ranking's
+		in.Limit = math.MaxInt // the limit applies to the ranking, not to the search
 	}
-	_ = h.backend.catchUp(ctx) // without a leader, those that this gateway knows are found
+	_ = h.backend.catchUp(ctx) // without a leader, the queries that this gateway knows are searched
 	in.keepsHistory = true
 	places, _, err := h.backend.find(ctx, &QuerySearch{Places: in.Places, Page: in.Page}, false)
 	if err != nil {

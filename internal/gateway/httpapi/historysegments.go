@@ -62,7 +62,7 @@ func (h *historyHandlers) placesOf(ctx context.Context, r *historyRequest, queri
 	return places, nil
 }
 
-// namedSegments returns those of a request's segments that a query's network has or has lately had, and notes which those are.
+// namedSegments returns the request's named segments that a query's network has, or has lately had, and marks them in has.
 func (h *historyHandlers) namedSegments(ctx context.Context, r *historyRequest, q *gateway.Query, versions []view.NetworkVersion, has []bool) ([]gateway.Place, error) {
 	places, lacking := make([]gateway.Place, len(r.Segments)), len(r.Segments)
 	for _, v := range slices.Backward(versions[max(0, len(versions)-versionsSearched):]) {
@@ -140,7 +140,8 @@ func (h *historyHandlers) readSegments(ctx context.Context, kept *history.Histor
 	return err
 }
 
-// versionOfStep returns the version to which all of a step's readings were matched, given those of the whole period's bins. It is empty if there may be several.
+// versionOfStep returns the network's version to which all of a step's readings were matched, given
+// the versions of the whole period's bins. It returns "" if there may be several.
 func versionOfStep(e *gateway.Event, n view.Network, versions []string) string {
 	switch {
 	case len(versions) == 1:

@@ -72,7 +72,7 @@ func (w *listWriter) marshal(item any) error {
 // figureBytes is the memory of the values and shares of one of a query's answers.
 func figureBytes(q *gateway.Query) int { return 80 * (len(q.Quantiles) + len(q.Thresholds)) }
 
-// latestOf returns the newest answers of those of some places that have one.
+// latestOf returns the newest answer of each given place that has an answer.
 func (b *backend) latestOf(ctx context.Context, places []found) ([]shown, error) {
 	bytes := 0
 	for _, p := range places {

@@ -13,7 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/quantile/area"
 )
 
-// compileMeasures gives a query its filters, weight and thresholds. The lines are those of its corridor, if it is one.
+// compileMeasures gives a query its filters, weight and thresholds. lines is the centre line, if the query's area is a corridor.
 func compileMeasures(q *view.Query, m api.Measures, lines area.Lines, cover *area.Cover) error {
 	for i, degrees := range m.HeadingDeg {
 		if degrees < 0 || degrees > 359 {

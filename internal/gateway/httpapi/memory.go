@@ -19,9 +19,9 @@ const smallRequest = 64 << 10
 // rootWait is how long a request of the root's waits for memory before it is refused.
 const rootWait = 10 * time.Second
 
-// requestMemory is the budget of all requests but the root's streams, of questions' answers, and of making old bins.
-// Together they may have half as much as the gateway's queries, and one token half of that.
-// The root has its share even if the others have taken everything, so that they cannot keep the operator out.
+// requestMemory is the memory budget for requests (except the root token's streams), for one-off queries' answers, and for remaking
+// old bins. Together they may use half as much as the gateway's queries, and one token may use half of the budget. The root token
+// has its share even if other tokens have taken everything, so that they cannot keep the operator out.
 type requestMemory struct {
 	queries  *int   // the bytes that queries may take; 0 for no limit
 	makeRoom func() // if set, lets go of what is only kept, after a refusal. It must not wait for the release.
@@ -29,7 +29,7 @@ type requestMemory struct {
 	mu      sync.Mutex
 	used    int
 	byToken map[*access.Principal]int
-	// One of the root's requests may grow beyond its share, or those that have begun could all wait for each other.
+	// One of the root token's requests may grow beyond its share, or the requests that have begun could all wait for each other.
 	overdrawn    *reservation
 	writingSince map[*rootReply]time.Time
 
@@ -42,7 +42,7 @@ type reservation struct {
 	pool      *requestMemory
 	principal *access.Principal
 	needed    int
-	bytes     int // what the pool counts of that
+	bytes     int // the part of needed that the pool counts
 	waited    time.Duration
 	holders   atomic.Int32 // see holdUntil
 }

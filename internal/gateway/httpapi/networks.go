@@ -36,7 +36,7 @@ const (
 	mapReadTimeout = 10 * time.Minute
 	mapPoll        = 10 * time.Millisecond // how often a request looks whether a map has been loaded
 
-	// A map takes about so much memory for each street and vertex while it is checked.
+	// The approximate memory of each street and vertex while a map is checked.
 	checkedStreetBytes, checkedVertexBytes = 600, 120
 )
 

@@ -16,7 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/roads"
 )
 
-// These are a gateway's checks, for a program that must find every mistake before it sends anything.
+// This file exports a gateway's checks, for a program that must find every mistake before it sends anything.
 
 // CheckID says what is wrong with the id of a query or a rule.
 func CheckID(id string) error { return inWords(checkID("body.id", id)) }

@@ -21,7 +21,7 @@ type SegmentIDs struct {
 	Segments []string `query:"segment,explode" doc:"Only the segments with these ids, of the queries that are on a network. The URL and the headers must fit in 16 KiB together."`
 }
 
-// Places is the part of a URL that chooses queries, and segments of those that are on a network.
+// Places is the part of a URL that chooses queries and, for queries on a network, their segments.
 type Places struct {
 	QueryIDs
 	SegmentIDs
@@ -97,7 +97,7 @@ func unknownSegment(field, id string) error {
 	return refuse(http.StatusNotFound, field, "no network of these queries has a segment %q; GET /v1/queries?segments=true lists them", id)
 }
 
-// mapsOf returns the maps that some queries, or all, are on or are about to be. It waits a little for those that are being loaded.
+// mapsOf returns the maps that the given queries (all, if none is given) are on or are about to be on. It waits briefly for maps that are being loaded.
 func (b *backend) mapsOf(ctx context.Context, queries []string) (maps []*gateway.Map, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
@@ -155,7 +155,7 @@ func (d *describer) describe(p gateway.Place) (r api.Registered, err error) {
 	return r, nil
 }
 
-// segmentsAfter cuts from a query's segments those up to the one that a page names.
+// segmentsAfter returns the query's segments that come after the page's starting point.
 func segmentsAfter(n *gateway.Network, segments []roads.Segment, page Page) ([]roads.Segment, error) {
 	if n.Query.ID != page.After {
 		return segments, nil

@@ -68,7 +68,7 @@ type Named struct {
 
 // Resolve checks that the id is UTF-8, which a schema cannot.
 func (n *Named) Resolve(ctx huma.Context) []error {
-	if n.ID == "/" && ctx.Method() != http.MethodPut { // no new query may have it, but an old one may
+	if n.ID == "/" && ctx.Method() != http.MethodPut { // no new query may have this id, but an old query may
 		return nil
 	}
 	if problem, ok := errors.AsType[*huma.ErrorModel](checkID("path.id", n.ID)); ok {

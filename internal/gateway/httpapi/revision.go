@@ -33,7 +33,7 @@ var revisionParameter = huma.Param{
 
 type namesRevisionKey struct{}
 
-// withRevision ties a request to the revision that it names, or else to that of its arrival.
+// withRevision ties a request to the revision that it names, or else to the revision at its arrival.
 func (b *backend) withRevision(serve http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		text := r.URL.Query().Get(revisionParameter.Name)

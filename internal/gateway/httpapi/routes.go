@@ -69,8 +69,8 @@ func (rs *routes) mount(mux *access.Router, b *backend) {
 }
 
 func (rs *routes) serve(w http.ResponseWriter, r *http.Request) {
-	// curl labels every body as a form unless told otherwise. A page of another site can POST a form, but cannot PUT or PATCH one,
-	// so only those are read as JSON whatever their label.
+	// curl labels every body as a form unless told otherwise. A page of another site can POST a form, but
+	// cannot PUT or PATCH one, so only PUT and PATCH bodies are read as JSON whatever their label.
 	if r.Method == http.MethodPut || r.Method == http.MethodPatch {
 		r.Header.Set("Content-Type", "application/json")
 	}
@@ -120,13 +120,13 @@ type operation struct {
 	id          string
 	summary     string
 	details     string
-	refusals    []int // besides those that any operation can give
+	refusals    []int // statuses besides the ones that any operation can give
 	maxBody     int64
 	unchecked   bool                      // its body is too large to check against the schema, so the handler must check it
 	streamed    *huma.Response            // describes the body of a PUT, if the handler reads that by itself
 	replies     map[string]*huma.Response // those that the handler's type does not show
 
-	parameters []string // of its URL, which register finds in the handler's type
+	parameters []string // the replies that the handler's type does not show
 }
 
 // register is the only way by which an operation is served.

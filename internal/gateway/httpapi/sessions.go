@@ -102,7 +102,7 @@ func (h *tokenHandlers) openSession(ctx context.Context, person signin.Person, l
 	return h.save(ctx, token)
 }
 
-// makeRoomFor removes some sessions that expired over an hour ago, and those of a person's oldest that are too many.
+// makeRoomFor removes some sessions that expired over an hour ago, and the person's oldest sessions beyond sessionsPerPerson.
 func (h *tokenHandlers) makeRoomFor(ctx context.Context, session api.Token) error {
 	sessions, err := h.records(access.SessionPrefix)
 	var removals errgroup.Group

@@ -112,7 +112,7 @@ func (h *tokenHandlers) records(prefix string) (found []savedToken, err error) {
 }
 
 func (h *tokenHandlers) listTokens(ctx context.Context, _ *struct{}) (*reply[api.TokenList], error) {
-	_ = h.backend.catchUp(ctx) // without a leader these are still the tokens that this gateway lets in
+	_ = h.backend.catchUp(ctx) // without a leader, the list still shows the tokens that this gateway accepts
 	list := api.TokenList{Tokens: []api.Token{}}
 	for _, prefix := range []string{access.RecordPrefix, access.SessionPrefix} {
 		records, err := h.records(prefix)

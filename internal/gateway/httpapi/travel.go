@@ -139,13 +139,13 @@ const (
 	mostRouteAnswers = 10_000_000
 )
 
-// past returns a route, and its travel time in each step, or in each that is selected.
+// past returns a route, and its travel time in each step of the period, or only in the selected steps.
 func (h *travelHandlers) past(ctx context.Context, in *RouteChoice, r *historyRequest, onlySelected bool) (route travel.Route, times []api.TravelTime, _ error) {
 	n, _, err := h.backend.network(ctx, in.ID)
 	if err = cmp.Or(err, in.check()); err != nil {
 		return nil, nil, err
 	}
-	r.Segments, r.fields.segments = in.Segments, "query.segments" // which may be those of an older map
+	r.Segments, r.fields.segments = in.Segments, "query.segments" // the segments may belong to an older map
 	if len(in.Segments) == 0 {
 		if route, err = h.routeOn(ctx, in, n.Query, cmp.Or(n.NextMap, n.Map)); err != nil {
 			return nil, nil, err
@@ -197,7 +197,7 @@ func (h *travelHandlers) past(ctx context.Context, in *RouteChoice, r *historyRe
 	return route, times, nil
 }
 
-// partsOf divides a request into those of at most so many steps. A part ends at a midnight in UTC if it can, as the store's files do.
+// partsOf divides a request into parts of at most the given number of steps. A part ends at a midnight in UTC if it can, as the store's files do.
 func partsOf(whole api.HistoryRequest, steps int) func(func(api.HistoryRequest) bool) {
 	const dayMS = 24 * 3600 * 1000
 	return func(yield func(api.HistoryRequest) bool) {

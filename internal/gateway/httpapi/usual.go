@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// A usual speed is that of the same hour on the working days, or on the weekends, of so many days before, by so many readings.
+	// A place's usual speed is taken from the same hour of the last usualDays days, either working days or weekends. It needs leastUsualCount readings.
 	usualDays, leastUsualCount = 14, 20
 	// maxUsualPlaces bounds what one rule has each gateway read in an hour.
 	maxUsualPlaces = 50_000

@@ -163,7 +163,7 @@ func (c *checker) check(ctx context.Context, id string, r Renewal, record []byte
 
 var errNoTurn = errors.New("another gateway has the turn, or no coordinator leads")
 
-// ask takes the turn and uses the refresh token. It returns the record as it now stands, and the one that should follow it.
+// ask takes this session's turn to renew, and uses the refresh token. It returns the record as it now stands, and the record that should replace it.
 func (c *checker) ask(ctx context.Context, id string, r Renewal, record []byte, person Person) (held, next []byte, _ error) {
 	if c.provider == nil {
 		return record, record, errors.New("no gateway with --sign-in has confirmed it")

@@ -14,13 +14,13 @@ import (
 	"github.com/gridline/gridline/internal/model/jsonfile"
 )
 
-// A Provider is an office's OpenID Connect provider, and what its groups may do. It is also the form of the file that describes one.
+// A Provider is an office's OpenID Connect provider, with the rights of its groups. It is also the form of the configuration file.
 type Provider struct {
 	Issuer       string `json:"issuer"`
 	ClientID     string `json:"client_id"`
 	ClientSecret string `json:"client_secret"` // empty for a public client
 
-	// The groups that have each right, and those above it here.
+	// The groups that have each right. Each right includes the rights listed before it.
 	Read       []string `json:"read"`
 	Manage     []string `json:"manage"`
 	Administer []string `json:"administer"`

@@ -9,17 +9,17 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// A Limiter bounds the codes that are shown to the provider, which alone can tell a false one. It is safe for concurrent use.
+// A Limiter bounds how many sign-in codes are passed on to the provider, which alone can tell a false code. It is safe for concurrent use.
 //
-// One address may use all of the shared allowance, since it may be a whole office's. A flood can empty that, so there is
-// also a reserve, of which each address gets only a little. A flood can empty that too. But a code that comes with a voucher
-// draws on neither: it has an allowance of its account's, which no stranger can use.
+// One address may use all of the shared allowance, since a whole office may be behind that address. A flood can empty the shared
+// allowance, so there is also a reserve, of which each address gets only a little. A flood can empty the reserve too. But a code
+// that comes with a voucher draws on neither: it uses its account's own allowance, which no stranger can use.
 type Limiter struct {
 	shared, reserve *rate.Limiter
 
 	mu       sync.Mutex
-	parts    map[netip.Prefix]*rate.Limiter // of those that drew on the reserve lately, whose rate therefore bounds their number
-	accounts map[string]*rate.Limiter       // of those that were vouched for lately
+	parts    map[netip.Prefix]*rate.Limiter // for addresses that drew on the reserve lately; the reserve's rate bounds their number
+	accounts map[string]*rate.Limiter       // for accounts that were vouched for lately
 }
 
 // NewLimiter returns a Limiter with its full allowances.

@@ -46,7 +46,7 @@ type input struct {
 	cells  []past.Cell // what is left of the last group
 }
 
-// merge writes a file from others that do not overlap and have all of its seconds, and sets its size.
+// merge writes one file from input files that do not overlap and together have all its seconds, and sets the new file's size.
 func (a *Archive) merge(ctx context.Context, to *file, files []file) error {
 	inputs := make([]input, len(files))
 	var notes []past.Note

@@ -85,7 +85,7 @@ func narrowColumn[T ~uint16](p *pages, values []T, needed past.Fields, origin in
 	return nextColumn(p, values, needed != 0, func(values []T, page []byte) ([]T, error) { return appendDeltas(values, page, origin, shift) })
 }
 
-// tagColumn returns none if they are not wanted, or the file has none.
+// tagColumn decodes the column of tags. It returns no tags if they are not wanted, or the file has no such column.
 func (d *decoder) tagColumn(p *pages, tags []reading.Tag, wanted bool) []reading.Tag {
 	if !wanted || !p.hasMore() {
 		return tags[:0]
@@ -182,7 +182,7 @@ func layoutIn(g *rowGroup, file []byte) layout {
 	return min(max(plain, layout(columns-reflect.TypeFor[record]().NumField())), marked)
 }
 
-// nextColumn decodes a column into the memory of another, or skips it.
+// nextColumn decodes the next column into the memory of values, or skips the column if it is not wanted.
 func nextColumn[T any](p *pages, values []T, wanted bool, appendPage func([]T, []byte) ([]T, error)) []T {
 	values = values[:0]
 	for rows := p.rows; rows > 0 && p.err == nil; {

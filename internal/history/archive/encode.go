@@ -40,7 +40,7 @@ type markedRecord struct {
 	MayRepeat int32 `parquet:"may_repeat,delta"` // 0 or 1
 }
 
-// A layout says how many columns a file has after those of a record.
+// A layout says how many optional columns a file has after the columns of a record.
 type layout int
 
 const (
@@ -62,10 +62,10 @@ func layoutOf(cells []past.Cell) (l layout) {
 }
 
 const (
-	// A row group is the least that is read. It ends with a cell or a sector, unless that would make it too small or too large.
+	// A row group is the smallest unit that is read. It ends with a cell or a sector of headings, unless it would then be too small or too large.
 	leastGroupRows, mostGroupRows = 4 << 10, 32 << 10
 
-	// A cell is cut into at most 16 by 16 tiles, but not so many that they have fewer rows than this.
+	// A cell is cut into at most 16 by 16 tiles, and only as long as a tile has at least tileRows rows.
 	maxTileBits, tileRows = 4, 512
 )
 
@@ -86,8 +86,8 @@ type encoder struct {
 
 	group   rowGroup
 	records []record // of that group
-	tags    []string // of those, if the file has that column
-	marks   []int32  // likewise
+	tags    []string // the records' tags, if the file has that column
+	marks   []int32  // the records' marks, if the file has that column
 
 	keys                    []uint8
 	timed, sectored, sorted past.Rows

@@ -30,9 +30,9 @@ func (a *Archive) Days(ctx context.Context) (midnights []reading.Second, _ error
 	return midnights, err
 }
 
-// Expire removes the days that ended over so many days before a second. That comes from a clock, and the store is the only copy.
-// So a day goes only when the store also has more than that many later ones in which something was observed. Mergers fill the time
-// that a clock has skipped with files too, but those say that nothing was.
+// Expire removes the days that ended more than the given number of days before now. But now comes from a clock, which may be wrong, and the
+// store is the only copy. So a day goes only when the store also has more than that many later days in which something was observed. Mergers
+// also write files for the time that a clock has skipped, but such files say that nothing was observed.
 func (a *Archive) Expire(ctx context.Context, now reading.Second, days int) error {
 	midnights, err := a.Days(ctx)
 	slices.Sort(midnights)
@@ -113,7 +113,7 @@ func (a *Archive) removeDay(ctx context.Context, midnight reading.Second) error 
 	return a.removeAll(ctx, path.Dir(a.dayFolder(0, midnight)), 1)
 }
 
-// removeWorstFirst removes a folder's files so that none which another has replaced comes to count again.
+// removeWorstFirst removes a folder's files in an order in which no replaced file comes to count again.
 func (a *Archive) removeWorstFirst(ctx context.Context, folder string) error {
 	files, err := a.list(ctx, folder)
 	slices.SortFunc(files, bestFirst)

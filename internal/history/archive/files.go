@@ -34,7 +34,8 @@ type file struct {
 	modified time.Time
 }
 
-// A rank says which readings stand, where files differ. Those of one rank have the same. One above overIdle is the version of an import.
+// A rank decides whose readings count where files differ: the higher rank wins. Files of equal
+// rank have the same readings. A rank above overIdle is the version of an import.
 type rank int64
 
 const (
@@ -158,7 +159,7 @@ func choose(e past.Extent, files []file) (chosen []choice, gaps []past.Extent) {
 	return chosen, gaps
 }
 
-// extentsOf returns those of the choices whose files are of some kind.
+// extentsOf returns the extents of the choices whose files pass a test.
 func extentsOf(chosen []choice, is func(file) bool) (extents []past.Extent) {
 	for _, c := range chosen {
 		if is(c.file) {
@@ -177,7 +178,7 @@ func overlapping(e past.Extent, files []file) (found []file) {
 	return found
 }
 
-// byHour divides files by their home and hour, and returns those in order.
+// byHour groups files by their home and hour, and returns the hours in order.
 func byHour(files []file) (hours []past.Extent, of map[past.Extent][]file) {
 	of = map[past.Extent][]file{}
 	for _, f := range files {

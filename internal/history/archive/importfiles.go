@@ -49,8 +49,8 @@ func (a *Archive) WriteImported(ctx context.Context, hour reading.Second) error 
 	return a.writeBins(ctx, bins, version)
 }
 
-// TidyImported finishes what imports have left undone, in the days that they have changed since a time. It makes again the files
-// that are older than their bins, as all those of 0.8.0 are taken to be, and removes those that have been replaced.
+// TidyImported finishes what imports have left undone, in the days that they have changed since the given time. It remakes files that
+// are older than their bins, which all files of 0.8.0 are taken to be, and removes files that have been replaced.
 func (a *Archive) TidyImported(ctx context.Context, since time.Time) error {
 	days, err := store.ListFolders(ctx, a.Store, a.Imports().Cluster, "day=", "day=~")
 	for _, name := range slices.Sorted(maps.Keys(days)) {

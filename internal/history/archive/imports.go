@@ -17,9 +17,9 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// The archive has no vehicles' ids, so it cannot tell whether it has an imported reading already. Imports therefore go to a history of
-// their own first, as those of one query whose parts keep their rows. That counts each reading once, as it does for any query.
-// An hour's files are then made from its parts, which can be done again at any time.
+// The archive has no vehicle ids, so it cannot tell whether it already has an imported reading. Imports therefore go first to a
+// history of their own, as the imports of one special query whose parts keep their rows. That history counts each reading once, as
+// any query's does. An hour's archive files are then made from the parts, which can be done again at any time.
 
 // Imports returns that history.
 func (a *Archive) Imports() *history.History {
@@ -42,7 +42,7 @@ const (
 	UnknownClass = reading.Class(1<<reading.ClassBits - 1)
 )
 
-// AppendRows adds the readings of a bin to a part's rows, with cohorts in place of their vehicles. The store holds those, so their form must not change.
+// AppendRows adds the readings of a bin to a part's rows, with cohorts in place of vehicle ids. The rows are stored, so their form must not change.
 func AppendRows(to []byte, readings []reading.Reading, start reading.Second) []byte {
 	le := binary.LittleEndian
 	for i := range readings {
@@ -60,7 +60,7 @@ func AppendRows(to []byte, readings []reading.Reading, start reading.Second) []b
 	return bitpack.AppendDistinct(le.AppendUint32(le.AppendUint16(le.AppendUint64(to, uint64(len(tags))), tagsMark), 0), tags)
 }
 
-// readTags gives some readings the tags that follow a marked row, and returns the bytes after those.
+// readTags gives the last of the readings the tags that follow a marked row, and returns the bytes after the tags.
 func readTags(rows []byte, readings []reading.Reading) (rest []byte, _ error) {
 	n, r := binary.LittleEndian.Uint64(rows), bitpack.Reader{Rest: rows[ImportedRowBytes:]}
 	if n == 0 || n > uint64(len(readings)) {
@@ -139,7 +139,7 @@ func (a *Archive) ImportBatch(ctx context.Context, batch api.Batch, to *history.
 	return recorded, bytes, err
 }
 
-// filesOfDay returns those of all homes, for the day of a second.
+// filesOfDay returns all homes' files for the day that contains a second.
 func (a *Archive) filesOfDay(ctx context.Context, s reading.Second) (files []file, _ error) {
 	parent := path.Dir(a.dayFolder(0, s))
 	folders, err := store.ListFolders(ctx, a.Store, parent, "", "~")

@@ -47,7 +47,8 @@ func (g *rowGroup) reach() past.Reach {
 	return past.Reach{First: g.First, Last: g.Last, Bounds: past.Bounds{Box: box, Sectors: ^reading.Sectors(g.Box[4])}}
 }
 
-// cellNotes are the notes of one cell, or those of past.AllCells. A feed with stragglers makes one for each second, so they are unpacked only if needed.
+// cellNotes are the notes about one cell, or about past.AllCells. A feed with stragglers
+// makes a note for each second, so notes are unpacked only if needed.
 type cellNotes struct {
 	_      struct{} `cbor:",toarray"`
 	Cell   grid.Cell
@@ -107,7 +108,7 @@ func (x *index) setNotes(notes []past.Note) error {
 	return nil
 }
 
-// notes returns those about the wanted cells.
+// notes returns the notes about the wanted cells.
 func (x *index) notes(want *Want) (all []past.Note, _ error) {
 	for _, c := range x.Notes {
 		if c.Cell != past.AllCells && !want.hasAnyCell(c.Cell, c.Cell) {

@@ -96,9 +96,10 @@ func (l *Listing) NotesIn(ctx context.Context, folder string, want Want) (notes 
 	return notes, len(files) > 0, nil
 }
 
-// Imported returns, in order, those of a home's seconds in a span that are taken from imports.
+// Imported returns, in order, the ranges of a home's seconds between from and to that are taken from imports.
 //
-// An import has all readings of its seconds, whenever they came. So what any other file has of them as delayed readings must not be counted, nor missed.
+// An import has all readings of its seconds, whenever they arrived. So the delayed readings that
+// other files have for those seconds must not be counted, and do not count as missing.
 func (l *Listing) Imported(ctx context.Context, home city.StationID, from, to reading.Second) ([]past.Extent, error) {
 	chosen, _, err := l.chooseOverDays(ctx, home, from, to)
 	return extentsOf(chosen, file.imported), err

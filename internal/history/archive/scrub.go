@@ -31,9 +31,9 @@ type scrubbed struct {
 type Rewritable struct {
 	From     reading.Second
 	To       func(home city.StationID) reading.Second
-	Expiring reading.Second // the next search may be too late for earlier ones
+	Expiring reading.Second // the next search may come too late for earlier seconds
 
-	// Held, if set, returns those before From that the stations keep all the same.
+	// Held, if set, returns the seconds before From that the stations keep all the same.
 	Held func(home city.StationID) []past.Extent
 }
 

@@ -41,7 +41,8 @@ func (a *Archive) settle(ctx context.Context, hour past.Extent, pieces []file) (
 	}
 }
 
-// rearrange writes the files that are wanted, then removes all others, and only then publishes those that would have overlapped.
+// rearrange writes the files that an hour should have, then removes all other files, and
+// only then publishes the new files that would have overlapped them.
 func (a *Archive) rearrange(ctx context.Context, hour past.Extent, all []file, unusable map[string]bool) error {
 	files := slices.DeleteFunc(slices.Clone(all), func(f file) bool { return unusable[f.path] })
 	var wanted []file

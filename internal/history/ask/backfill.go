@@ -13,19 +13,19 @@ import (
 	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
-// A Backfiller makes the bins of queries from before they existed.
+// A Backfiller makes queries' bins for the time before the queries existed.
 //
-// Only complete bins are written, and history takes each once. So work that is repeated, after a crash or by two gateways, costs only time.
-// To save that, it leaves a note of its progress in the store, from which the next one goes on.
+// Only complete bins are written, and history counts each bin once. So work that is repeated, after a crash or by two gateways, costs only
+// time. To save time, a Backfiller leaves a note of its progress in the store, from which the next Backfiller continues.
 type Backfiller struct {
 	Gateway string
 
 	progress  progress       // nil until the store's notes have been read
-	checkedAt reading.Second // when the progress was last compared with those
+	checkedAt reading.Second // when the progress was last compared with the notes
 	oldest    reading.Second
 
-	// A query's progress stops at a row that may yet come. The rows beyond that are made meanwhile, and passed says up to where.
-	// When a round comes back to that row, it writes only what the store lacks.
+	// A query's progress stops at a row that cannot be made yet, but may be later. The rows beyond it are made meanwhile, and
+	// passed says how far. When a round comes back to the missing row, it writes only what the store lacks.
 	passed progress
 	rounds int
 	lastIn map[uint64]int // the last round that each query was in
@@ -146,12 +146,13 @@ func (b *Backfiller) due(s *Source, queries []*view.Query) []*view.Query {
 	return slices.DeleteFunc(slices.Clone(queries), func(q *view.Query) bool { return b.done(q) >= s.ready(q) })
 }
 
-// nextRound chooses a span, and the queries that share one reading of it. The queries take turns, so that one which is long, or waits, holds up no other.
+// nextRound chooses a range of time, and the queries that share one pass over it.
+// Queries take turns, so that a long or waiting backfill holds up no other.
 func (b *Backfiller) nextRound(s *Source, due []*view.Query) (queries []*view.Query, from, to reading.Second) {
 	lead := slices.MinFunc(due, func(p, q *view.Query) int { return cmp.Compare(b.lastIn[p.HistoryKey()], b.lastIn[q.HistoryKey()]) })
 	bin := reading.Second(s.Archive.City.HistoryBinS)
 	from = b.next(s, lead)
-	for _, q := range due { // Any of them may share the round, and would lose its turn without getting its last rows.
+	for _, q := range due { // Any due query may share the round, and would otherwise lose its turn without getting its last rows.
 		to = max(to, s.ready(q))
 	}
 	to = min(to, from/day*day+day, from+s.spanFor(due), from+max(1, reading.Second(rowsAtOnce/len(due)))*bin)
@@ -193,7 +194,7 @@ func (s *Source) bins(ctx context.Context, queries []*view.Query, from, to readi
 	return imported.withoutAdditions(binner.Bins(all, from, to)), ends, nil
 }
 
-// oldOnes returns those of the queries' bins that their backfills are to make.
+// oldOnes returns the bins that the queries' backfills should make: from each query's BackfillFrom up to its first live bin.
 func (s *Source) oldOnes(queries []*view.Query, all []history.Bin) (bins []history.Bin) {
 	length, byKey := reading.Second(s.Archive.City.HistoryBinS), make(map[uint64]*view.Query, len(queries))
 	for _, q := range queries {

@@ -17,7 +17,7 @@ func (seconds importedSeconds) has(s reading.Second) bool {
 	return past.Has(seconds, s)
 }
 
-// importedAround returns those whose delayed readings may arrive in an extent.
+// importedAround returns the imported seconds whose delayed readings may arrive within an extent.
 func (s *Source) importedAround(ctx context.Context, l *archive.Listing, e past.Extent) (importedSeconds, error) {
 	return l.Imported(ctx, e.Home, max(0, e.From-s.Archive.City.Schedule.Late()), e.To)
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// A job is cancelled and forgotten when nobody has asked about it for this long.
 	keptFor = 10 * time.Minute
-	// mostKept bounds the finished jobs. The caller bounds those that run.
+	// mostKept bounds the finished jobs. The caller bounds the running jobs.
 	mostKept = 32
 )
 

@@ -34,7 +34,7 @@ func (l *Link) Block(ctx context.Context, e past.Extent, cells []grid.Cell, boun
 	}
 	leave := sync.OnceFunc(func() { <-blockTurns })
 	defer leave()
-	defer time.AfterFunc(usualTime, leave).Stop() // One that waits for a station must not hold up the others.
+	defer time.AfterFunc(usualTime, leave).Stop() // A request that waits for a station must not hold up the others.
 
 	request, reply := &wire.BlockRequest{ID: rand.Uint64(), Extent: e, Cells: cells, Bounds: bounds}, make(chan *past.Block, 1)
 	l.waiting.Store(request.ID, reply)

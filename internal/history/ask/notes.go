@@ -15,7 +15,7 @@ import (
 // Notes of it in the store only save work that would do no harm if it were repeated.
 type progress map[uint64]reading.Second
 
-// merge takes up other progress, and reports whether any of that is further.
+// merge takes the further of both progresses for each query, and reports whether p has advanced.
 func (p progress) merge(other progress) (moved bool) {
 	for key, next := range other {
 		if next > p[key] {

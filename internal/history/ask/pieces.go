@@ -12,7 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// room is the bytes for the rows that are being counted. Those that wait to be written have as many.
+// room returns the bytes allowed for rows that are being counted. Rows that wait to be written are allowed the same again.
 func (s *Source) room() int { return cmp.Or(s.Memory, math.MaxInt) / 2 }
 
 // bytesToCount returns the most that a query's rows of one bin of arrival take while they are counted.
@@ -30,7 +30,7 @@ func (s *Source) spanFor(queries []*view.Query) reading.Second {
 	return max(past.Hour, reading.Second(min(s.room()/bytes, rowsAtOnce)*s.Archive.City.HistoryBinS))
 }
 
-// writeBins makes the rows that bins does, for as many queries at a time as there is room for, and writes those that choose returns.
+// writeBins makes the same rows as bins, for as many queries at a time as there is room for, and writes the rows that choose returns.
 func (s *Source) writeBins(ctx context.Context, kept *history.History, queries []*view.Query, from, to reading.Second,
 	choose func(some []*view.Query, bins []history.Bin) []history.Bin,
 ) (progress, error) {
@@ -66,7 +66,7 @@ func (s *Source) writeBins(ctx context.Context, kept *history.History, queries [
 	return allEnds, nil
 }
 
-// absentRows returns those of some queries' rows of a span of arrival that the store lacks. Limits gives a query's arguments of Checklist.Expect.
+// absentRows returns the queries' rows, arriving between from and to, that the store lacks. limits gives a query's arguments for Checklist.Expect.
 func (s *Source) absentRows(ctx context.Context, kept *history.History, queries []*view.Query, from, to reading.Second,
 	limits func(*view.Query) (firstBin, end reading.Second),
 ) (*history.Checklist, error) {

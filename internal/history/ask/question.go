@@ -17,14 +17,14 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A Period is a choice of seconds, divided into steps. A history.Period is one.
+// A Period is a choice of seconds, divided into steps. history.Period implements it.
 type Period interface {
 	Steps() int
-	// Span returns the start and the end of a step. Neither is before that of an earlier step.
+	// Span returns the start and the end of a step. Neither ever decreases from one step to the next.
 	Span(step int) (start, end reading.Second)
 	// Seconds returns how many of a step's seconds are selected.
 	Seconds(step int) reading.Second
-	// StepOf takes a second of the period. All of those in one quarter hour are selected, or none.
+	// StepOf returns the step of one of the period's seconds. The seconds of a quarter hour are either all selected, or none is.
 	StepOf(reading.Second) (step int, selected bool)
 }
 
@@ -46,7 +46,7 @@ type Question struct {
 	Segments *Segments
 }
 
-// An Answer is that of one step.
+// An Answer is the result for one step.
 type Answer struct {
 	answer.Answer
 	CutoffMS   int64 // when it is complete
@@ -54,7 +54,7 @@ type Answer struct {
 	CloseCalls uint64
 }
 
-// Answer returns an answer for each step, and with segments for each of those within each step. Meanwhile it reports its progress, from 0 to 1.
+// Answer returns an answer for each step or, if the question names segments, for each segment within each step. It reports its progress, from 0 to 1.
 func (s *Source) Answer(ctx context.Context, q Question, progress func(float64)) (answers []Answer, _ error) {
 	c := s.Archive.City
 	window, isWindow := q.Period.(Window)
@@ -123,9 +123,9 @@ type answering struct {
 	sums    []pane.Sum // by step, and then by place
 	answers []Answer   // of the first steps
 
-	// With late_s, a partial question gets a bin in several parts, by the hours in which they arrived. Keeping those apart
-	// would take much memory. So it begins again if it has counted a part of a bin, and another turns out to lack something.
-	counted map[stationBin]bool             // of the bins that may get more parts; false if one has been left out
+	// With late_s, a partial question gets a bin in several parts, by the hours in which the readings arrived. Keeping the parts separate would take
+	// much memory. So the work starts again if one part of a bin has been counted, and another part turns out to lack something.
+	counted map[stationBin]bool             // for the bins that may get more parts; false if a part has been left out
 	spoilt  map[stationBin][]city.StationID // which stations those bins lack
 }
 

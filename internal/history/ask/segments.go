@@ -73,9 +73,10 @@ func (s *Source) mendSegments(ctx context.Context, kept *history.History, querie
 	return err
 }
 
-// fill makes the first bins of arrival that the store lacks of a span, as many as it can at once. It returns before which second none is left to make.
+// fill makes the earliest bins of arrival between from and to that the store lacks, as many as
+// it can at once. It returns the second before which no bin is left to make.
 func (f *SegmentFiller) fill(ctx context.Context, s *Source, kept *history.History, q *view.Query, from, to reading.Second) (done reading.Second, _ error) {
-	// The bins of so many segments take about 100 MB.
+	// The bins of segmentsAtOnce segments take about 100 MB.
 	const segmentsAtOnce = 500_000
 	c, network, key := s.Archive.City, s.Networks[q.Network], q.HistoryKey()
 	length := reading.Second(c.HistoryBinS)

@@ -25,11 +25,11 @@ const (
 	fileName    = "%012d-%012d-%d.jsonl.gz"
 	readTimeout = 5 * time.Second // a store that hangs shall not keep a reader from the leader's entries
 
-	// A batch is about a MiB, and JSON takes at most six bytes for one. A file that is larger than this is damaged.
+	// A batch is about a MiB, and JSON takes at most six bytes for each byte. A file larger than mostBytes is therefore damaged.
 	mostBytes = 16 << 20
 )
 
-// Files are those of one cluster.
+// Files are one cluster's audit files in the history store.
 type Files struct {
 	Store   store.Store
 	Cluster string
@@ -55,7 +55,7 @@ func (f Files) Write(ctx context.Context, entries []api.AuditEntry) error {
 // A Gap is the numbers of some consecutive entries that no file has.
 type Gap struct{ After, Through int64 }
 
-// Gaps returns those up to a number, in order.
+// Gaps returns, in order, the ranges of entry numbers up to through that no file covers.
 func (f Files) Gaps(ctx context.Context, through int64) (gaps []Gap, _ error) {
 	files, err := f.Store.List(ctx, f.folder())
 	if err != nil {

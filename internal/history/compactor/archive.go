@@ -15,8 +15,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// An archiveTask compacts and expires the archive, finishes the imports that were cut short, and makes the bins that history still lacks.
-// It does so once for each span that the archive has completed.
+// An archiveTask compacts and expires the archive, finishes the imports that were cut short, and makes the
+// bins that history still lacks. It does so once for each span that the archive has completed.
 type archiveTask struct {
 	*Handle
 	pace Pace
@@ -24,7 +24,7 @@ type archiveTask struct {
 	tidied       reading.Second // the end of the last span that was tried
 	failures     int            // in a row, for that span
 	retryAt      time.Duration
-	importsSince time.Time // no import before this is unfinished
+	importsSince time.Time // all imports before this time are finished
 }
 
 func (t *archiveTask) plan(now node.Now) work {
@@ -73,8 +73,8 @@ type backfillTask struct {
 	*Handle
 	backfiller ask.Backfiller
 	segments   ask.SegmentFiller
-	queries    []*view.Query // that ask
-	revision   int64         // of those
+	queries    []*view.Query // the queries that ask for a backfill
+	revision   int64         // the revision at which queries was read
 }
 
 func newBackfillTask(h *Handle) *backfillTask {

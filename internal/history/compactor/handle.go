@@ -24,7 +24,7 @@ type Gateway interface {
 	Millis(node.Now) int64
 	HeardMasks() []view.SecondRange
 	QueriesRevision() int64
-	// Standing returns the queries, or only those that ask for a backfill. Any goroutine may go through the result.
+	// Standing returns the standing queries, or only the queries that ask for a backfill. Any goroutine may iterate over the result.
 	Standing(backfillsOnly bool) iter.Seq[*view.Query]
 }
 
@@ -42,7 +42,7 @@ type Env interface {
 	WithMemory(work func(bytes int))
 }
 
-// A Handle is a gateway's way to the store, for its requests as for its Compactor. Its methods must be called without the node's lock.
+// A Handle is a gateway's access to the history store, used both by requests and by the Compactor. Its methods must be called without the node's lock.
 type Handle struct {
 	Name    string      // of the gateway
 	Store   store.Store // nil if it has none
@@ -78,7 +78,7 @@ func (h *Handle) history() *history.History {
 	}
 }
 
-// Folder returns a cluster's history without the earlier ones that it continues.
+// Folder returns a cluster's own history, without the earlier histories that it continues.
 func (h *Handle) Folder(cluster string) *history.History {
 	return &history.History{Store: h.Store, Cluster: cluster, Log: h.Log}
 }

@@ -46,7 +46,8 @@ func (h *Handle) StoreMasks(ctx context.Context) error {
 	return err
 }
 
-// storeMasks first sets again those that only the store has kept. It returns what the store then has.
+// storeMasks writes the view's masks to the store, after restoring to the view any
+// masks that only the store has kept. It returns what the store then has.
 func (h *Handle) storeMasks(ctx context.Context, first bool) ([]history.StoredMask, error) {
 	kept, _, err := h.Open()
 	if err != nil {
@@ -109,8 +110,8 @@ func (h *Handle) continueAgain(ctx context.Context, cluster string) error {
 	return h.call(ctx, control.Request{Succession: &stored})
 }
 
-// UnconfirmedMasks returns the seconds that only the store says are to be masked. It must be called before the view's masks are read.
-// Once the view has had them all, it no longer looks.
+// UnconfirmedMasks returns the seconds that the store says are masked, and the view does not. It must be called
+// before the view's masks are read. Once the view has had all the store's masks, it no longer looks.
 func (h *Handle) UnconfirmedMasks(ctx context.Context) ([]view.SecondRange, error) {
 	if h.masksConfirmed.Load() {
 		return nil, nil
@@ -123,7 +124,7 @@ func (h *Handle) UnconfirmedMasks(ctx context.Context) ([]view.SecondRange, erro
 	if err != nil {
 		return nil, err
 	}
-	stored, err := kept.StoredMasks(ctx) // These include the masks of shared bins, if those have been compared.
+	stored, err := kept.StoredMasks(ctx) // The stored masks include the shared bins' masks, once the bins have been compared.
 	if err != nil {
 		return nil, err
 	}

@@ -12,9 +12,9 @@ import (
 
 // Marked is a store that can tell whether it is the cluster's, by a mark that the coordinators keep.
 type Marked interface {
-	// Expect sets the cluster's mark, which is empty until it has one. It never waits.
+	// Expect sets the cluster's mark, which is empty until the cluster has a mark. It never blocks.
 	Expect(mark string)
-	// Demand has all calls fail with an error while the cluster has no mark. A plain default folder needs none.
+	// Demand makes all calls fail with the given error while the cluster has no mark. A plain default folder needs no mark.
 	Demand(unmarked error)
 	// Shut has all calls fail with an error, or work again if that is nil.
 	Shut(reason error)
@@ -46,7 +46,7 @@ const (
 	markFoundFor = 15 * time.Second
 )
 
-// A bucket is the store only if it has the cluster's mark. No name can tell that: one server may have several, and several servers the same.
+// A bucket is the store only if it has the cluster's mark. Its name cannot show that: a server may have several names, and servers may share a name.
 //
 // A node that has seen the mark at this very address puts it back, since the bucket may have been emptied, or have a rule for expiry.
 // A gateway makes a new mark at an address that is new to it, so that a copy which was left behind does not pass for the store.
@@ -54,8 +54,8 @@ type bucketMarks struct {
 	note string // the path of the node's note, if it has one
 
 	mu       sync.Mutex // is not held during requests
-	expected string     // the cluster's
-	found    string     // the last of those that was found here
+	expected string     // the cluster's mark
+	found    string     // the last cluster's mark that was found in this bucket
 	foundAt  time.Time
 	known    note
 }

@@ -133,8 +133,8 @@ func (f Folder) isElsewhere() bool {
 		(own.Mode&syscall.S_IFMT == syscall.S_IFLNK || own.Dev != parent.Dev)
 }
 
-// identity tells the folder from any other that may come to be at its path, by its device, its inode and its time of birth.
-// It is empty if there is none.
+// identity tells the folder from any other folder that may later be at its path, by
+// device, inode and time of birth. It is empty if the folder is missing.
 func (f Folder) identity() string {
 	var s syscall.Stat_t
 	if syscall.Stat(string(f), &s) != nil {
@@ -149,7 +149,7 @@ func (f Folder) hasStrangeFiles() bool {
 	return err != nil || slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return !e.IsDir() })
 }
 
-// makeFolder durably makes a folder, and those above it.
+// makeFolder durably makes a folder and its missing parents.
 func makeFolder(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err

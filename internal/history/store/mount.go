@@ -22,10 +22,10 @@ const markFolder = ".nodes/"
 //
 // So a folder is the store only if it has two marks: the node's own, which it notes on its disk, and the cluster's, which the
 // coordinators keep. A node that finds the store in a folder that is new to it makes a new mark there, which no earlier copy has.
-// A gateway's new mark then becomes the cluster's, and that holds back the nodes that are new, or were away.
+// A gateway's new mark then becomes the cluster's, which stops nodes that are new, or were away, from using a stale copy.
 //
 // A folder that was only emptied is still the store, so a node puts back the marks that it has seen in that very folder.
-// It makes a new one too, since what was taken out may come back on a mount, and hide what is written from now on.
+// It makes a new mark too, since what was taken out may come back on a mount, and hide what is written from now on.
 // So may a copy that was taken while the node was stopped, and therefore each process makes a mark before it first writes.
 type Mount struct {
 	folder Folder
@@ -49,15 +49,15 @@ func Mounted(folder Folder, note string) *Mount {
 	return &Mount{folder: folder, note: note, tables: systemMounts, saved: true}
 }
 
-// PerhapsMounted is Mounted for a folder beside the node's own. That can go missing alone only if it is a mount point or a link,
-// so it is not marked until some node finds it to be one.
+// PerhapsMounted is Mounted for a folder beside the node's own folder. Such a folder can go missing by itself
+// only if it is a mount point or a link, so it is not marked until some node finds that it is.
 func PerhapsMounted(folder Folder, note string) *Mount {
 	m := Mounted(folder, note)
 	m.lazy = true
 	return m
 }
 
-// Expect sets the cluster's mark, which is empty until it has one. It never waits.
+// Expect sets the cluster's mark, which is empty until the cluster has a mark. It never blocks.
 func (m *Mount) Expect(mark string) { m.expected.Store(mark) }
 
 // Verify fails unless the folder is the store. The error never matches fs.ErrNotExist.
@@ -179,7 +179,7 @@ func (m *Mount) errChanged() error {
 	return fmt.Errorf("another folder has just come to be at %s", m.folder)
 }
 
-// isClusters is Verify, and also reports whether the folder has the cluster's mark, or is a plain one that needs none.
+// isClusters is Verify, and also reports whether the folder has the cluster's mark, or is a plain folder that needs no mark.
 func (m *Mount) isClusters() (bool, error) {
 	current, wanted, err := m.Propose()
 	return current != "" || wanted == "", err
@@ -242,5 +242,5 @@ func (m *Mount) Remove(ctx context.Context, name string) error {
 	return m.do(ctx, name, func() error { return m.folder.Remove(ctx, name) })
 }
 
-// NearlyFull is that of the folder.
+// NearlyFull reports whether the folder's disk is nearly full.
 func (m *Mount) NearlyFull() bool { return m.folder.NearlyFull() }

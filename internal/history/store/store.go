@@ -13,7 +13,7 @@ const callTimeout = time.Minute
 // ArchiveFolder is the name of the folder whose files hold vehicles' positions. A Folder lets only their owner and group read them.
 const ArchiveFolder = "_archive"
 
-// AuditFolder is that of the audit log, whose files are as private.
+// AuditFolder holds the audit log, whose files are just as private.
 const AuditFolder = "_audit"
 
 // A Store holds files under names whose parts are separated by slashes. It is safe for concurrent use, also by several processes.

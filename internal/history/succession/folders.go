@@ -63,7 +63,7 @@ func (f *folders) placesOf(name string) (places []place) {
 	return places
 }
 
-// secondsOf returns those of a file of bins or of the archive, and otherwise two zeros.
+// secondsOf returns the seconds that a file of bins or of the archive covers. For any other file it returns two zeros.
 func secondsOf(name string) (from, to reading.Second) {
 	from, to = history.SecondsOfFile(name)
 	if to != 0 {
@@ -78,7 +78,8 @@ func (f *folders) placesOfFile(name string) []place {
 	return slices.DeleteFunc(f.placesOf(name), func(p place) bool { return to != 0 && from >= p.until })
 }
 
-// add puts those of an earlier folder's entries that count into a listing, in place of any with the same names.
+// add puts an earlier folder's entries into a listing, replacing entries with the same names. Files
+// that begin at or after until are left out, and files that reach beyond it are marked.
 func add(listing map[string]store.Entry, folder string, until reading.Second, entries []store.Entry) {
 	for _, e := range entries {
 		from, to := secondsOf(path.Join(folder, e.Name))

@@ -36,7 +36,7 @@ func RenewEvery(s store.Store) time.Duration {
 
 func ownerPath(cluster, name string) string { return path.Join(cluster, ownerFolder, name) }
 
-// A List is that of a store.
+// A List lists a folder of a store.
 type List func(ctx context.Context, folder string) ([]store.Entry, error)
 
 // Successor returns the cluster that continues one's history, or "".

@@ -134,7 +134,8 @@ func (t *Takeover) historyOf(cluster string) *history.History {
 	return &history.History{Store: t.Store, Cluster: cluster, Log: t.Log}
 }
 
-// addFolder ends the owner's folder with its last file. A cluster that is started again fills its stop with empty files, and those must not count.
+// addFolder adds the owner's folder to the plan, ending with the folder's last file. If the old cluster is
+// started again, it fills the time that it was stopped with empty files, which must not count.
 func (t *Takeover) addFolder(ctx context.Context, p *Plan, owner string) error {
 	binsEnd, err := t.historyOf(owner).End(ctx)
 	if err != nil {

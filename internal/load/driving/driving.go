@@ -67,7 +67,7 @@ func (t *Traffic) AddCars(roads *Roads, count int) {
 	}
 }
 
-// carClasses are those of each twenty vehicles that AddCars adds.
+// carClasses gives the classes of every twenty vehicles that AddCars adds.
 var carClasses = func() []reading.Class {
 	classes := slices.Repeat([]reading.Class{reading.Car}, 20)
 	classes[7], classes[14], classes[19] = reading.Truck, reading.Truck, reading.Motorcycle
@@ -77,7 +77,7 @@ var carClasses = func() []reading.Class {
 // AddBuses puts buses on a route, or on any roads. They stop at the end of each stretch.
 func (t *Traffic) AddBuses(route *Roads, count int) { t.add(route, count, reading.Bus) }
 
-// AddCrowd makes the three stations nearest to a place each receive about so many more readings a second while the stadium empties.
+// AddCrowd makes the three stations nearest to a place each receive about perStation more readings a second while the stadium empties.
 func (t *Traffic) AddCrowd(stretches []streets.Stretch, near streets.Point, perStation int, stadium *load.Stadium) {
 	distance := func(s city.Station) float64 { return streets.Distance(near, streets.Point{s.Lon, s.Lat}) }
 	nearest := slices.SortedFunc(slices.Values(t.city.Stations), func(a, b city.Station) int { return cmp.Compare(distance(a), distance(b)) })

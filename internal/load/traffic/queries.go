@@ -185,7 +185,7 @@ func (m *Model) streetThrough(at place, length float64) []place {
 				closest = i
 				least = d
 			}
-			// No vertex is two steps from the one before, so those skipped cannot be nearer.
+			// No vertex is two steps from the vertex before it, so the skipped vertices cannot be nearer.
 			i += int((d - least) / (2 * step))
 		}
 	}

@@ -63,7 +63,7 @@ func junction(at place, area float64, random *rand.Rand) shape {
 	return shape{{blob(4+random.IntN(9), random)}}.fit(at, area, random)
 }
 
-// district is a blob. One in ten has holes, one in ten several parts, and one in twenty 1,000 vertices.
+// district returns an irregular polygon. One in ten has holes, one in ten has several parts, and one in twenty has 1,000 vertices.
 func district(at place, area float64, random *rand.Rand) shape {
 	vertices := 12 + random.IntN(50)
 	if random.IntN(20) == 0 {

@@ -33,7 +33,7 @@ func (m *Model) hotCell() (southWest, northEast place) {
 func (m *Model) fillHotCell(vehicles int, random *rand.Rand) {
 	const (
 		lanes        = 16
-		firstVehicle = 1 << 40 // above those of the streets and the stadium
+		firstVehicle = 1 << 40 // above the vehicle ids of the streets and the stadium
 	)
 	southWest, northEast := m.hotCell()
 	corner := m.plane.pointOf(southWest)

@@ -8,13 +8,14 @@ import (
 	"time"
 )
 
-// etcd's leader starts each change of the membership. It leaves Raft and stands, and those that ran with it follow.
+// etcd's leader starts each change of the membership. It leaves Raft and stands as the
+// candidate for a new generation, and its followers leave Raft after it.
 
 // Waits before a change, in units of etcd's election timeout.
 const (
 	beforeShrinking = 8 // longer than a restart takes
-	beforeGrowing   = 2 // so that those who return together are admitted together
-	beforeAnOrder   = 1 // to hear those at the new places
+	beforeGrowing   = 2 // so that members which return together are admitted together
+	beforeAnOrder   = 1 // to hear the members at their new addresses
 	maxDoublings    = 7 // of beforeGrowing, while growth does not last
 )
 
@@ -29,7 +30,7 @@ type change struct {
 // Cramped tells the member whether its disk may lack the room for a copy of the log.
 func (m *Member) Cramped(is bool) { m.own.Cramped = is }
 
-// company returns the member and the peers that follow a leader with it, if those could begin a generation at once.
+// company returns the member and the peers that follow the same leader, if together they could begin a generation at once. Otherwise it returns nil.
 func (m *Member) company() []Status {
 	all := append(m.peersThat(func(peer Status) bool { return m.runsWith(peer) && peer.led() && peer.hears(m.own) }), m.own)
 	if !m.suffice(all) || slices.ContainsFunc(all, func(s Status) bool { return s.Cramped }) {
@@ -38,7 +39,7 @@ func (m *Member) company() []Status {
 	return all
 }
 
-// foreseenVoters are those that a generation would have now. A newcomer counts only if it hears all the company.
+// foreseenVoters returns the voters that a generation would have if it began now. A newcomer counts only if it hears the whole company.
 func (m *Member) foreseenVoters(company []Status) []string {
 	present := m.peersThat(func(peer Status) bool {
 		if slices.Contains(m.own.Voters, peer.Name) {

@@ -43,8 +43,9 @@ func (m *Member) waitForVotes(voters, answering []Status) time.Duration {
 	return m.patience * 2 / 3
 }
 
-// willingPeers returns those that would vote for the member. Those in Raft would have to leave it, and nobody would lead meanwhile. That is worth it for a change
-// of the membership, or if too few are there to begin a generation, so that the member adds to them. A peer that is still copying a log gets far longer to arrive.
+// willingPeers returns the peers that would vote for the member. A peer in Raft would have to leave Raft to vote, and nobody
+// would lead meanwhile. That cost is accepted for a change of the membership, or if the peers in Raft are too few to begin a
+// generation without this member. A peer that is still copying a log is waited for much longer.
 func (m *Member) willingPeers(now time.Duration, sets [][]string) []Status {
 	if m.change.started {
 		return m.peersThat(func(peer Status) bool { return peer.Waiting || peer.Running })

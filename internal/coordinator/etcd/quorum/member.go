@@ -23,13 +23,13 @@ type Member struct {
 	flags    map[string]Place // what it was started with
 	election time.Duration
 
-	newest Membership       // that it has seen
-	places map[string]Place // by that, its flags and any order
+	newest Membership       // the newest membership that it has seen
+	places map[string]Place // from newest, flags and any order
 	names  []string         // of the peers that it asks, sorted
 	change change
 
 	own      Status
-	peers    map[string]*Status // those that answer
+	peers    map[string]*Status // the peers that answer
 	held     uint64             // its incarnation's number when it last entered Raft
 	reached  Position           // where its log last ended
 	busy     bool               // a step is being taken

@@ -17,9 +17,9 @@ const (
 
 // A Membership says who takes part in a generation of the log.
 type Membership struct {
-	Generation uint64           // that wrote it; 0 in a log that has only etcd's own list of members
+	Generation uint64           // the generation that wrote it; 0 in a log that has only etcd's own list of members
 	Voters     []string         // sorted
-	Former     [][]string       // the sets that these replace
+	Former     [][]string       // the sets of voters that Voters replaces
 	Places     map[string]Place // of every coordinator, with a vote or without
 }
 
@@ -100,8 +100,8 @@ func (m *Member) mayEnter() bool {
 	return slices.Contains(m.own.Voters, m.own.Name) && (m.own.hasRun(holders) || !slices.ContainsFunc(m.own.Former, lacksMajority))
 }
 
-// nextVoters chooses the set that follows another, given the members that are present.
-// Absent voters keep their votes while those present can spare one more. And the old voters that are present stay a majority, so no newcomer can stop them.
+// nextVoters chooses the set of voters that follows set, given the members that are present. Absent voters keep their votes as long as the present
+// voters could lose one more and still have a majority. The present old voters stay a majority, so no newcomer can block them.
 func (m *Member) nextVoters(set []string, present []Status) []string {
 	var old, newcomers []string
 	for _, s := range present {
@@ -128,7 +128,7 @@ func (m *Member) nextVoters(set []string, present []Status) []string {
 	return next
 }
 
-// nextMembership is that of the generation which some members begin.
+// nextMembership returns the membership of the generation that the given members begin.
 func (m *Member) nextMembership(members []Status) Membership {
 	sets := m.electorates(members)
 	next := Membership{Generation: m.own.Generation, Voters: sets[len(sets)-1], Places: m.places}
@@ -162,7 +162,7 @@ func (m *Member) locate() {
 	m.places = places
 }
 
-// Peers returns the names of those that the member must ask for their statuses. The caller must not change it.
+// Peers returns the names of the peers whose statuses the member needs. The caller must not change the slice.
 func (m *Member) Peers() []string { return m.names }
 
 // Places returns where all coordinators are, as far as the member knows. The caller must not change it.

@@ -59,7 +59,7 @@ type Incarnation struct{ Number, Run uint64 }
 // A Status is what a member tells its peers.
 type Status struct {
 	Name        string
-	Founders    []string // those that it was started with, itself included
+	Founders    []string // the coordinators that it was started with, itself included
 	Run         uint64   // of its present or next stay in Raft
 	EarlierRuns []uint64 // of this process
 
@@ -76,8 +76,8 @@ type Status struct {
 	Running     bool     // it is in Raft
 	Leaderless  bool     // and knows of no leader
 	Waiting     bool     // it is out of Raft, and has nothing to do
-	HearsEnough bool     // and as many answer it as must vote for a generation
-	Company     int      // of one in Raft: the peers that it hears to be there with it
+	HearsEnough bool     // it is waiting, and enough peers answer it to vote for a generation
+	Company     int      // while in Raft: how many peers it hears to be in Raft with it
 	Cramped     bool     // its disk may lack the room for a copy of the log
 	Hears       []string // the peers that answer it
 }

@@ -19,7 +19,8 @@ type Stay struct {
 // stayRun is 0 for a process that has no stay.
 func (s Status) stayRun() uint64 { return s.Stay.Runs[s.Name] }
 
-// sure returns those of some members who stayed in Raft together and vouch for each other, if they are a majority of that stay and no later one is known.
+// sure returns the members that were in Raft together in the latest stay, and that vouch for each other. It
+// returns nil unless they are a majority of that stay's voters, and no later stay is known.
 func sure(members []Status) (group []Status) {
 	var stayed []Status
 	for _, s := range members {

@@ -8,7 +8,7 @@ import (
 // An Action is a kind of step.
 type Action int
 
-// The actions. Those from SaveVote to Start must be followed by Member.Done, and Leave by Member.Left and Member.Opened.
+// The actions. After any action from SaveVote to Start, the caller must call Member.Done. After Leave it must call Member.Left and Member.Opened.
 const (
 	Wait       Action = iota
 	Alarm             // wait too, and tell the operator: too many disks are bad
@@ -44,8 +44,8 @@ func (s Step) Registered(peer Status) bool {
 	return peer.Running && peer.Generation == s.Generation && maps.Equal(peer.Holders, s.Holders)
 }
 
-// Accepts reports whether a copy of a log, with its last entry and its term, is the one that the step meant.
-// Its source may have moved on since it gave its status.
+// Accepts reports whether a copied log, given by its last entry and its term, is the log that
+// the step meant. The source may have moved on since it sent its status.
 func (s Step) Accepts(last Position, term uint64) bool {
 	if s.Action == Begin {
 		return last == s.Last && GenerationOf(term) < s.Generation

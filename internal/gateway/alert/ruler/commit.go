@@ -267,7 +267,7 @@ func (r *Ruler) addObsolete(w *write) {
 	}
 }
 
-// addRefusedShard tries a shard again by itself, so that one which is too large holds up no other.
+// addRefusedShard retries a refused shard in a write of its own, so that a shard which is too large holds up no other.
 func (r *Ruler) addRefusedShard(now node.Now, w *write) bool {
 	i := slices.IndexFunc(r.unsaved, func(s *shard) bool { return s.refusal != "" && s.due <= now.Mono })
 	if i < 0 || now.Mono < r.nextShards {

@@ -22,7 +22,7 @@ type Usage struct {
 	Memory   int
 }
 
-// Usage returns what all rules take, and what those of one token do.
+// Usage returns what all rules use together, and what one token's rules use.
 func (r *Ruler) Usage(owner string) (all, own Usage) {
 	add := func(u *Usage, w *rule) {
 		u.Memory += w.memory

@@ -226,7 +226,7 @@ func (r *Ruler) shorten(now node.Now, w *rule) {
 	spillAt, dropAt := r.LongOutbox, 8*r.LongOutbox
 	short := max(r.LongOutbox/32, 2)
 	if w.failure != "" || r.queued > r.room()/2 {
-		spillAt = min(max(short, r.meanTail), spillAt) // The store takes only so many pages, so the longer tails come first.
+		spillAt = min(max(short, r.meanTail), spillAt) // The store takes a limited number of pages, so the longer tails are spilled first.
 	}
 	if r.queued > r.room() {
 		dropAt = short

@@ -31,11 +31,11 @@ const (
 type shardRecord struct {
 	Rule    json.RawMessage `json:"rule"` // so that a deleted rule's alerts can be delivered
 	Through mark            `json:"through"`
-	Matches []savedMatch    `json:"matches,omitempty"` // those that have an episode, or have had one since Through
+	Matches []savedMatch    `json:"matches,omitempty"` // the matches that have an episode, or have had one since Through
 	Outages outages         `json:"outages,omitzero"`
 	LastSeq int64           `json:"last_seq,omitempty"`
 	Pages   []pageRun       `json:"pages,omitempty"`
-	Entries []*entry        `json:"entries,omitempty"` // which come after those of the pages
+	Entries []*entry        `json:"entries,omitempty"` // the outbox's entries that come after the pages
 	Missed  alert.Missed    `json:"missed,omitzero"`
 }
 

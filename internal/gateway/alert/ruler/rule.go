@@ -28,7 +28,7 @@ type rule struct {
 	alert.Rule
 	ruler    *Ruler
 	text     []byte // as it is saved
-	key      string // tells it from any other with its id
+	key      string // tells the rule from any other rule with its id
 	selector labels.Selector
 	memory   int
 

@@ -76,7 +76,7 @@ type Ruler struct {
 
 	rules    []*rule
 	byKey    map[string]*rule
-	byID     map[string][]*rule // those that are retired too
+	byID     map[string][]*rule // includes retired rules
 	readable []*rule
 
 	reader

@@ -10,18 +10,18 @@ import (
 // A rule judges each chosen segment of a network as it does a query. But a state without an episode has nothing that a later window
 // builds on, so only a segment with an episode has a match. The others are counted afresh in each window.
 
-// maxLacking segments of one query have their own episodes of missing data. An outage may take the data
-// of a million, so the rest share one, which is that of a match for the whole query.
+// At most maxLacking segments of one query have their own episodes of missing data. An outage may take the data of
+// a million segments, so the rest share one episode, which belongs to a match for the whole query.
 const maxLacking = 10_000
 
 // A watchedNetwork is what a rule keeps of a query on a network, besides its matches.
 type watchedNetwork struct {
 	of       *gateway.Map
 	query    *gateway.Query
-	segments []roads.Segment // those that the rule chooses of that map
+	segments []roads.Segment // the map's segments that the rule selects
 
 	quiet   map[string]int // the segments that have no match, by the name of their state
-	lacking int            // those that have an episode of missing data
+	lacking int            // how many segments have an episode of missing data
 	tables  int            // judged so far
 }
 
@@ -77,7 +77,7 @@ func (w *rule) judgeAsGap(now node.Now, whole *gateway.Event) {
 	w.judge(now, &gap, w.ruler.converter.Answer(&gap))
 }
 
-// judgeRow reports whether the segment lacks data, and there is no room for its own episode of that.
+// judgeRow judges one segment's row of a window. It reports true if the segment lacks data, and there is no room for an episode of its own.
 func (w *rule) judgeRow(now node.Now, n *watchedNetwork, e *gateway.Event, room *int) (lacks bool) {
 	r, q, place := w.ruler, e.Query, e.Place()
 	r.key = alert.AppendKey(r.key[:0], q.ID, place.SegmentID())
@@ -112,7 +112,7 @@ func (w *rule) judgeRow(now node.Now, n *watchedNetwork, e *gateway.Event, room 
 	return lacks
 }
 
-// forgetSegments drops the matches of the segments that a window has shown to be gone, and removes those that no record needs.
+// forgetSegments ends the matches of segments that a window has shown to be gone from the map, and removes matches that no record needs.
 func (w *rule) forgetSegments(now node.Now, n *watchedNetwork, whole *gateway.Event) {
 	q, end := whole.Query, whole.Answer.End
 	for _, s := range w.shards {

@@ -32,7 +32,7 @@ const (
 	noLeaderAfter = 15 * time.Second
 	// A notice of what was missed waits until no more has been added for missedSettles.
 	missedSettles = 3 * time.Second
-	// A rule posts after the one that it has replaced, or after predecessorWait.
+	// A rule posts only after the rule that it replaced has finished posting, or after predecessorWait.
 	predecessorWait = 90 * time.Second
 
 	maxFailureBytes = 300
