@@ -6,17 +6,17 @@ import "iter"
 // It is evaluated on the band that holds the exact value, so a sketch's error can never raise it.
 type Rule struct {
 	Query    string   `json:"query,omitempty" minLength:"1" maxLength:"200" doc:"Give this or selector. For a query on a network, each segment has its own state and alerts, and a selector may choose among them."`
-	Selector string   `json:"selector,omitempty" maxLength:"1000" doc:"Watch every query and segment whose labels match, later ones too. Each has its own state and alerts."`
+	Selector string   `json:"selector,omitempty" maxLength:"1000" doc:"Watch every query and segment whose labels match, later ones too. Each has its own state and alerts. A match that is mixed, or lacks the rule's percentile or threshold, has no_verdict. A cluster may have 100 such rules, with two million matches in all."`
 	Segments []string `json:"segments,omitempty" maxItems:"1000" doc:"With a query on a network: watch only the segments with these ids. By default all that the selector matches, or all."`
 	Quantile float64  `json:"quantile" required:"false" minimum:"0" maximum:"1" doc:"One of the query's quantiles, unless the rule is on the mean or on a share."`
 	BelowMPS *float64 `json:"below_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Fire when the percentile or the mean is surely below this. Give this or above_mps."`
 	AboveMPS *float64 `json:"above_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Fire when the percentile or the mean is surely above this."`
-	HoldS    int      `json:"hold_s,omitempty" minimum:"0" maximum:"86400" doc:"How long the breach, or a lack of data, must last."`
-	ReportS  int      `json:"report_s,omitempty" minimum:"0" maximum:"3600" doc:"The longest time between a vehicle's reports. A silence of over twice that, and over 5 s, starts a jam's hold time again. It is at most the query's window, which is the default."`
+	HoldS    int      `json:"hold_s,omitempty" minimum:"0" maximum:"86400" doc:"How long the breach, or a lack of data, must last. For slow traffic it goes by the readings: the alert needs a reading that is so much newer than those that began the breach, and can fire one refresh later. A lack of data must last at least 10 s."`
+	ReportS  int      `json:"report_s,omitempty" minimum:"0" maximum:"3600" doc:"The longest time between a vehicle's reports. A silence of over twice that, and over 5 s, starts a jam's hold time again. It is at most the query's window, which is the default. Without it, vehicles that report less often than every two windows are missed."`
 
 	BelowShareOfLimit *float64 `json:"below_share_of_limit,omitempty" exclusiveMinimum:"0" maximum:"5" doc:"In place of below_mps: this share of the query's limit_mps, such as 0.4."`
 	AboveShareOfLimit *float64 `json:"above_share_of_limit,omitempty" exclusiveMinimum:"0" maximum:"5" doc:"In place of above_mps: this share of the query's limit_mps, such as 1.2."`
-	BelowShareOfUsual *float64 `json:"below_share_of_usual,omitempty" exclusiveMinimum:"0" maximum:"1" doc:"In place of below_mps: this share of the same figure in the same hour of the last 14 days, on working days or on weekends. With bottleneck: a segment is slow only below this share of its usual mean too."`
+	BelowShareOfUsual *float64 `json:"below_share_of_usual,omitempty" exclusiveMinimum:"0" maximum:"1" doc:"In place of below_mps: this share of the same figure in the same hour of the last 14 days, on working days or on weekends. With bottleneck: a segment is slow only below this share of its usual mean too. A place with under 20 such readings has no usual speed: a bottleneck there goes by the limit, and another rule gives no verdict. The rule may watch 50,000 places, and lacks data while history cannot be read."`
 
 	Bottleneck bool    `json:"bottleneck,omitempty" doc:"With a query on a network: fire once for each bottleneck, in place of a speed of each segment."`
 	MinLengthM float64 `json:"min_length_m,omitempty" minimum:"0" maximum:"1000000" doc:"With bottleneck: only once its queue is so long."`
@@ -55,8 +55,8 @@ const Hidden = "hidden"
 
 // An Alert is a rule and its state, as one gateway sees it.
 type Alert struct {
-	ID        string `json:"id"`
-	CreatedMS int64  `json:"created_ms"`
+	ID        string `json:"id" doc:"The rule's id."`
+	CreatedMS int64  `json:"created_ms" doc:"When the rule was made."`
 	Owner     string `json:"owner,omitempty" doc:"The name of the token that made it, unless that is the root token. Only it and administrators are shown the webhook."`
 	Rule
 
@@ -89,10 +89,10 @@ func (m *Matches) ByState() iter.Seq2[string, int] {
 
 // A Match is the state of one of those queries.
 type Match struct {
-	Query   string `json:"query"`
-	Segment string `json:"segment,omitempty"`
+	Query   string `json:"query" doc:"The query's id."`
+	Segment string `json:"segment,omitempty" doc:"For a query on a network."`
 	State   string `json:"state" enum:"firing,pending,no_data,no_verdict"`
-	SinceMS int64  `json:"since_ms,omitempty"`
+	SinceMS int64  `json:"since_ms,omitempty" doc:"As for a rule on one query."`
 }
 
 // An AlertList is all the rules, in order of id.

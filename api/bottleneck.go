@@ -5,7 +5,7 @@ package api
 type Bottleneck struct {
 	Head     string         `json:"head" doc:"The id of the segment at the front of the queue."`
 	Name     string         `json:"name" doc:"That segment's."`
-	Segments []string       `json:"segments" nullable:"false" doc:"Those of the queue, from its front."`
+	Segments []string       `json:"segments" nullable:"false" doc:"Those of the queue, from its front. A queue continues across holes of up to 200 m. A mixed segment is never slow."`
 	Lines    [][][2]float64 `json:"lines" nullable:"false" doc:"Their lines, as the coordinates of a MultiLineString."`
 	LengthM  float64        `json:"length_m" doc:"Of the queue's longest branch, in whole segments."`
 	SpeedMPS float64        `json:"speed_mps" doc:"Over its segments. It is 0 if it is blocked."`
@@ -24,9 +24,9 @@ type Bottleneck struct {
 
 // Bottlenecks are the worst of a window or a period, in order.
 type Bottlenecks struct {
-	Bottlenecks []Bottleneck `json:"bottlenecks" nullable:"false"`
+	Bottlenecks []Bottleneck `json:"bottlenecks" nullable:"false" doc:"The worst first."`
 	Total       int          `json:"total" doc:"How many there are, which may be more than the limit."`
-	StartMS     int64        `json:"start_ms"`
-	EndMS       int64        `json:"end_ms"`
+	StartMS     int64        `json:"start_ms" doc:"The start of the window or period."`
+	EndMS       int64        `json:"end_ms" doc:"Its end."`
 	Covered     float64      `json:"covered" doc:"The share of the chosen segments that do not lack data, or of their bins that history has. The others may hide bottlenecks."`
 }

@@ -36,7 +36,7 @@ type QueryWithID struct {
 
 // Edited is the outcome of an Edit. All that it does not list is durable.
 type Edited struct {
-	Refused []Refusal `json:"refused" nullable:"false"`
+	Refused []Refusal `json:"refused" nullable:"false" doc:"The queries that were refused. The others succeeded."`
 	Absent  []string  `json:"absent,omitempty" doc:"The ids to delete that no query had."`
 }
 

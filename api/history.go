@@ -8,8 +8,8 @@ type HistoryRequest struct {
 	Segments   []string `json:"segments,omitempty" maxItems:"250000" doc:"Of the queries on a network, only these segments, in this order. If no queries are named, the others are left out."`
 	Generation uint64   `json:"generation,omitempty" doc:"With one query: which of those that have had its id. By default the one that exists now."`
 
-	FromMS  int64  `json:"from_ms" minimum:"0" maximum:"7258118400000"`
-	ToMS    int64  `json:"to_ms" minimum:"0" maximum:"7258118400000"`
+	FromMS  int64  `json:"from_ms" minimum:"0" maximum:"7258118400000" doc:"The period's start, a multiple of the city's history_bin_s."`
+	ToMS    int64  `json:"to_ms" minimum:"0" maximum:"7258118400000" doc:"The period's end, which is not part of it."`
 	StepS   int64  `json:"step_s,omitempty" minimum:"1" maximum:"7258118400" doc:"By default there is one answer for the whole span."`
 	GroupBy string `json:"group_by,omitempty" enum:"hour,weekday_hour" doc:"In place of steps: an answer for each of the 24 hours of the day, or of the 168 of the week from Monday 0:00, in the zone tz."`
 
@@ -31,7 +31,7 @@ const (
 // History is an answer for each step of each query or segment that was asked for: first all the steps of the first query, and so on.
 type History struct {
 	LeftOut *LeftOut `json:"left_out,omitempty" doc:"In a ranking."`
-	Answers []Answer `json:"answers"`
+	Answers []Answer `json:"answers" doc:"One for each step of each query or segment. A step with no selected bin is empty, with an observed of 0."`
 	Ranking []Rank   `json:"ranking,omitzero" doc:"With an order: one for each answer."`
 	Total   int      `json:"total,omitempty" doc:"With an order: how many of the queries have a rank. That may be more than the limit."`
 }

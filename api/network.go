@@ -15,8 +15,8 @@ type Network struct {
 	Name      string  `json:"name"`
 	Version   string  `json:"version" doc:"A digest of the map and its settings, as in each answer's network_version."`
 	Segments  int     `json:"segments" doc:"A street has one for each direction in which it may be driven."`
-	AccuracyM float64 `json:"accuracy_m"`
-	LeftHand  bool    `json:"left_hand,omitempty"`
+	AccuracyM float64 `json:"accuracy_m" doc:"The standard deviation of the readings' positions."`
+	LeftHand  bool    `json:"left_hand,omitempty" doc:"Traffic keeps left."`
 	CreatedMS int64   `json:"created_ms" doc:"When it got this version."`
 	SinceMS   int64   `json:"since_ms" doc:"Queries that are older than this version use it for the windows and bins that start from this time on."`
 	Owner     string  `json:"owner,omitempty" doc:"The name of the token that made it, unless that is the root token."`

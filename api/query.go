@@ -58,17 +58,17 @@ type Query struct {
 
 	Network string `json:"network,omitempty" maxLength:"200" doc:"In place of area: the name of a road network. The query then has an answer for each of its segments."`
 
-	Area      Geometry  `json:"area,omitzero" required:"false"`
+	Area      Geometry  `json:"area,omitzero" required:"false" doc:"A polygon, taken exactly with its edges, or a line with width_m. It may reach beyond the city, but not lie wholly outside. It may have 100,000 vertices, of which a corridor has 11 for each segment. Its edges may enter cells 250,000 times, and 20,000 may cross one cell."`
 	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0" doc:"The corridor's whole width, when the area is a LineString or a MultiLineString."`
 	Quantiles []float64 `json:"quantiles" nullable:"false" minItems:"1" maxItems:"128" doc:"Each from 0 to 1: 0.85 is the 85th percentile."`
-	WindowS   int       `json:"window_s" minimum:"1" maximum:"3600"`
+	WindowS   int       `json:"window_s" minimum:"1" maximum:"3600" doc:"Each answer covers so many seconds, from its end less this, up to but not including its end. It is at most the city's retention_s."`
 	RefreshS  int       `json:"refresh_s" minimum:"1" maximum:"3600" doc:"Windows end at multiples of this."`
 	Epsilon   float64   `json:"epsilon" minimum:"0" maximum:"0.5" doc:"The rank error allowed. 0 is exact."`
 
 	GraceMS     int      `json:"grace_ms,omitempty" minimum:"1" doc:"The city's grace_ms, which is the default, plus any whole seconds up to its late_s. Each window is answered so long after its end, which is its cut-off."`
-	PatienceS   *float64 `json:"patience_s,omitempty" minimum:"0" maximum:"3600" doc:"How long after a window's end missing data is waited for. By default 5."`
-	MinSpeedMPS float64  `json:"min_speed_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Slower readings are left out."`
-	MinCount    uint64   `json:"min_count,omitempty" exclusiveMaximum:"9223372036854775808" doc:"An answer over fewer readings is withheld."`
+	PatienceS   *float64 `json:"patience_s,omitempty" minimum:"0" maximum:"3600" doc:"How long after a window's end missing data is waited for. By default 5. With a late_s it counts from the cut-off. Otherwise a long grace_ms does not use it up: after the seal, the patience less 500 ms is left, up to 3 s. If no merger answers, a gap comes 3 to 8 s after it."`
+	MinSpeedMPS float64  `json:"min_speed_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Slower readings are left out. They are left out of count too. Speeds are saved in hundredths, so give it in hundredths: 8.33 for 30 km/h."`
+	MinCount    uint64   `json:"min_count,omitempty" exclusiveMaximum:"9223372036854775808" doc:"An answer over fewer readings is withheld. It counts readings, of which one vehicle can send 60 in a minute."`
 	Measures
 
 	History        *bool `json:"history,omitempty" doc:"Whether its readings are summed in bins and kept. By default true."`
@@ -78,7 +78,7 @@ type Query struct {
 // Measures are the parts of a query that choose vehicles by their heading, class and tag, weigh their readings, and ask for shares.
 type Measures struct {
 	HeadingDeg    []int     `json:"heading_deg,omitzero" minItems:"2" maxItems:"2" doc:"Two whole degrees from 0 to 359. Only readings whose heading runs clockwise from the first to the second, both included, are counted: [315, 45] is northbound."`
-	Direction     string    `json:"direction,omitempty" enum:"along,against" doc:"For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted."`
+	Direction     string    `json:"direction,omitempty" enum:"along,against" doc:"For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted. Of two segments that are equally near, the earlier counts. The corridor's segments times its cells may be at most 4 million."`
 	Classes       []string  `json:"classes,omitzero" minItems:"1" maxItems:"32" enum:"other,car,truck,bus,tram,motorcycle,bicycle" doc:"Only readings of these classes are counted."`
 	Tags          []string  `json:"tags,omitzero" minItems:"1" maxItems:"256" doc:"Only readings with one of these tags are counted. A tag is 1 to 12 characters of a-z, 0-9, '-', '_', '.' and ':', and capitals stand for small letters."`
 	Weight        string    `json:"weight,omitempty" enum:"time,distance" doc:"By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees, if all vehicles report equally often."`
@@ -136,9 +136,9 @@ type Registered struct {
 // Usage is what a query takes at one merger of each pair, with the traffic of the last few seconds.
 type Usage struct {
 	Cores           float64 `json:"cores" doc:"Its measured work, in cores. For a suspended query, what it would take."`
-	MemoryBytes     int     `json:"memory_bytes"`
+	MemoryBytes     int     `json:"memory_bytes" doc:"The memory that it takes now, at one merger of each pair."`
 	FullMemoryBytes int     `json:"full_memory_bytes" doc:"The memory that it takes once its window is full."`
-	Service         string  `json:"service" enum:"prompt,deferred,suspended" doc:"A deferred query is answered after the others. A suspended one gets gaps until there is room for it."`
+	Service         string  `json:"service" enum:"prompt,deferred,suspended" doc:"A deferred query is answered after the others. A suspended one gets gaps until there is room for it. It is deferred if it takes over 10 ms a second, and always suspended if it takes over half a core. Mergers that are short suspend first the newest queries, then those that have just grown, and then the most expensive."`
 	Reason          string  `json:"reason,omitempty" doc:"Why it is deferred or suspended."`
 }
 
@@ -156,7 +156,7 @@ type Question struct {
 	Search   string    `json:"search,omitempty" maxLength:"300" doc:"With network: only the segments whose name or id contains these words."`
 	BBox     []float64 `json:"bbox,omitempty" minItems:"4" maxItems:"4" doc:"With network: only the segments that reach into this box: west, south, east, north."`
 
-	Area      Geometry  `json:"area,omitzero" required:"false"`
+	Area      Geometry  `json:"area,omitzero" required:"false" doc:"As in a query."`
 	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0"`
 	Quantiles []float64 `json:"quantiles" nullable:"false" minItems:"1" maxItems:"128"`
 	WindowS   int       `json:"window_s,omitempty" minimum:"1" maximum:"3600" doc:"Give this, or from_ms and to_ms."`
@@ -173,7 +173,7 @@ type Question struct {
 // A Period is the time of a question to the archive, in place of a window. Its fields mean the same as in a HistoryRequest.
 type Period struct {
 	FromMS  int64  `json:"from_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"This, to_ms and step_s are multiples of the city's history_bin_s."`
-	ToMS    int64  `json:"to_ms,omitempty" minimum:"0" maximum:"7258118400000"`
+	ToMS    int64  `json:"to_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"The period's end, which is not part of it. A period may reach the present, and be 400 days long, or archive_days."`
 	StepS   int64  `json:"step_s,omitempty" minimum:"1" maximum:"7258118400" doc:"By default there is one answer for the whole span."`
 	GroupBy string `json:"group_by,omitempty" enum:"hour,weekday_hour" doc:"In place of steps: an answer for each of the 24 hours of the day, or of the 168 of the week from Monday 0:00."`
 
@@ -191,12 +191,12 @@ type Job struct {
 
 // A Collection defines one query for each feature of a GeoJSON FeatureCollection. Its other fields mean the same as in Query.
 type Collection struct {
-	Areas      FeatureCollection `json:"areas"`
-	IDProperty string            `json:"id_property,omitempty" doc:"The property that gives each query its id. By default a feature's id, or else its name."`
+	Areas      FeatureCollection `json:"areas" doc:"A query is registered for each feature, with the other fields as in a single query. A line may have its own properties width_m and mixed_with."`
+	IDProperty string            `json:"id_property,omitempty" doc:"The property that gives each query its id. By default a feature's id, or else its name. A long whole number keeps all its digits."`
 	IDPrefix   string            `json:"id_prefix,omitempty" doc:"Goes before each id."`
 
 	NameProperty  string `json:"name_property,omitempty" doc:"The property that gives each query its name."`
-	LimitProperty string `json:"limit_property,omitempty" doc:"The property that gives each query its limit_mps. Without thresholds_mps, that is its threshold too."`
+	LimitProperty string `json:"limit_property,omitempty" doc:"The property that gives each query its limit_mps. Without thresholds_mps, that is its threshold too. A number may come as text, and a null or a blank is no value."`
 
 	Labels          map[string]string `json:"labels,omitempty" maxProperties:"16" doc:"For every query."`
 	LabelProperties []string          `json:"label_properties,omitempty" maxItems:"16" doc:"The properties that give each query labels of the same names."`

@@ -22,7 +22,7 @@ type WatchRequest struct {
 	BBox           []float64         `json:"bbox,omitempty" minItems:"4" maxItems:"4" doc:"Likewise, only the segments whose own box touches this one: west, south, east, north."`
 	Search         string            `json:"search,omitempty" maxLength:"200" doc:"Likewise, only the segments whose name or id contains each of these words."`
 	AfterMS        *int64            `json:"after_ms,omitempty" doc:"Start with the windows that end after this time."`
-	LastEventID    string            `json:"last_event_id,omitempty" pattern:"^[0-9]{1,18}(-[0-9]{1,19}){0,9}$"`
+	LastEventID    string            `json:"last_event_id,omitempty" pattern:"^[0-9]{1,18}(-[0-9]{1,19}){0,9}$" doc:"The id of the last event received, as in the header Last-Event-ID."`
 	AfterMSOf      map[string]int64  `json:"after_ms_of,omitempty" doc:"The end of the last window received of each query, so that none is repeated."`
 	GenerationOf   map[string]uint64 `json:"generation_of,omitempty" doc:"The generation of each of those windows. A query that has since been made again then starts with its first window."`
 	KeepAliveMS    int               `json:"keep_alive_ms,omitempty" minimum:"20" maximum:"60000" doc:"Write a comment after so much silence. By default 5000."`

@@ -24,11 +24,11 @@ type StreetLine struct {
 
 // StreetProperties say what kind of road a Street is.
 type StreetProperties struct {
-	Name         string  `json:"name,omitempty"`
-	Kind         string  `json:"kind" enum:"motorway,trunk,primary,secondary,tertiary,minor"`
+	Name         string  `json:"name,omitempty" doc:"The street's name, or else its number."`
+	Kind         string  `json:"kind" enum:"motorway,trunk,primary,secondary,tertiary,minor" doc:"Its segments have this as their label road."`
 	From         string  `json:"from,omitempty" doc:"The name of the street that it meets at or near its start."`
 	To           string  `json:"to,omitempty" doc:"The name of the street that it meets at or near its end."`
-	OneWay       bool    `json:"one_way,omitempty"`
+	OneWay       bool    `json:"one_way,omitempty" doc:"Traffic goes only as the line does."`
 	LimitMPS     float64 `json:"limit_mps,omitempty" doc:"The posted limit along the line, if it is known."`
 	LimitBackMPS float64 `json:"limit_back_mps,omitempty" doc:"The posted limit against the line, if it is known."`
 
@@ -52,9 +52,9 @@ type Road struct {
 
 // A FittedRoad has the fields of a query that counts one road alone.
 type FittedRoad struct {
-	Area      Geometry `json:"area"`
-	WidthM    float64  `json:"width_m"`
-	MixedWith string   `json:"mixed_with,omitempty"`
+	Area      Geometry `json:"area" doc:"The line to register in place of the road's own."`
+	WidthM    float64  `json:"width_m" doc:"The width to register."`
+	MixedWith string   `json:"mixed_with,omitempty" doc:"The name of a road that could not be kept out."`
 }
 
 // FittedRoads are in the order of the request's roads.

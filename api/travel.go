@@ -28,18 +28,18 @@ func TravelReasonText(reason string) string {
 
 // A Route is segments in the order of travel. It may take only a part of one, where it turns at a junction.
 type Route struct {
-	Segments     []string   `json:"segments" nullable:"false"`
+	Segments     []string   `json:"segments" nullable:"false" doc:"Their ids, in the order of travel."`
 	Streets      []string   `json:"streets" nullable:"false" doc:"The names of its streets, in order."`
-	Line         StreetLine `json:"line"`
-	LengthM      float64    `json:"length_m"`
+	Line         StreetLine `json:"line" doc:"The route as a GeoJSON line."`
+	LengthM      float64    `json:"length_m" doc:"The route's length."`
 	FreeFlowS    float64    `json:"free_flow_s" doc:"At the limits."`
 	AssumedLimit bool       `json:"assumed_limit,omitempty" doc:"Some segment has no posted limit, and takes the lowest that its kind of road usually has."`
 }
 
 // A TravelTime is an estimate for a route. It has no proved bound.
 type TravelTime struct {
-	StartMS            int64    `json:"start_ms"`
-	EndMS              int64    `json:"end_ms"`
+	StartMS            int64    `json:"start_ms" doc:"The start of the window or period."`
+	EndMS              int64    `json:"end_ms" doc:"Its end."`
 	EstimateS          *float64 `json:"estimate_s,omitempty" doc:"The sum of each segment's length over its mean speed by time. One without readings of its own takes its limit."`
 	DelayS             *float64 `json:"delay_s,omitempty" doc:"The estimate less free_flow_s, or 0."`
 	TravelTimeIndex    *float64 `json:"travel_time_index,omitempty" doc:"The estimate over free_flow_s."`
@@ -47,7 +47,7 @@ type TravelTime struct {
 	Segment            string   `json:"segment,omitempty" doc:"The first segment to which the reason applies, unless that is the whole route."`
 	FreeFlowS          float64  `json:"free_flow_s" doc:"At the limits."`
 	AssumedLimit       bool     `json:"assumed_limit,omitempty" doc:"As for a route."`
-	LengthM            float64  `json:"length_m"`
+	LengthM            float64  `json:"length_m" doc:"The route's length."`
 	LengthWithReadings float64  `json:"length_with_readings" doc:"As a share of the length."`
 	Thin               bool     `json:"thin,omitempty" doc:"One vehicle can account for the readings of over half of the length."`
 	Doubt              []string `json:"doubt,omitempty" doc:"The reasons for doubt of all the answers that it rests on."`
@@ -55,9 +55,9 @@ type TravelTime struct {
 
 // Reliability says how a route's estimates for quarter hours vary. It has no proved bound. Single trips vary more than quarter hours do.
 type Reliability struct {
-	StartMS      int64   `json:"start_ms"`
-	EndMS        int64   `json:"end_ms"`
-	LengthM      float64 `json:"length_m"`
+	StartMS      int64   `json:"start_ms" doc:"The start of the window or period."`
+	EndMS        int64   `json:"end_ms" doc:"Its end."`
+	LengthM      float64 `json:"length_m" doc:"The route's length."`
 	FreeFlowS    float64 `json:"free_flow_s" doc:"At the limits."`
 	AssumedLimit bool    `json:"assumed_limit,omitempty" doc:"As for a route."`
 
@@ -73,9 +73,9 @@ type TravelTimes struct {
 
 	MeanS             *float64 `json:"mean_s,omitempty" doc:"Of those that have an estimate."`
 	DelayS            *float64 `json:"delay_s,omitempty" doc:"The mean less free_flow_s, or 0."`
-	P50S              *float64 `json:"p50_s,omitempty"`
-	P80S              *float64 `json:"p80_s,omitempty"`
-	P95S              *float64 `json:"p95_s,omitempty"`
+	P50S              *float64 `json:"p50_s,omitempty" doc:"The median of the quarter hours' estimates. It needs 20 of them."`
+	P80S              *float64 `json:"p80_s,omitempty" doc:"The 80th percentile of the quarter hours' estimates. It needs 20 of them."`
+	P95S              *float64 `json:"p95_s,omitempty" doc:"The 95th percentile of the quarter hours' estimates. It needs 20 of them."`
 	TravelTimeIndex   *float64 `json:"travel_time_index,omitempty" doc:"The mean over free_flow_s."`
 	PlanningTimeIndex *float64 `json:"planning_time_index,omitempty" doc:"p95_s over free_flow_s."`
 }

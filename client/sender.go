@@ -24,7 +24,7 @@ import (
 // It uses the first of its stations that works. In a data centre, a busy sender sends each reading to the station that saves it instead,
 // if it can reach that station. It is careful not to add to an overload: resends draw on a
 // retry budget, and only live readings, whose seconds are not sealed, are sent in haste. In a city with a late_s it
-// also resends what was shed, behind the live readings, for as long as it can still be saved. docs/ingest.md has the rules.
+// also resends what was shed, behind the live readings, for as long as it can still be saved. docs/ingest.md and docs/reference/formats.md have the rules.
 type Sender struct {
 	options   SendOptions
 	ctx       context.Context // of the dials; it ends with Close

@@ -52,7 +52,7 @@ components:
             - number
             - "null"
         below_share_of_usual:
-          description: "In place of below_mps: this share of the same figure in the same hour of the last 14 days, on working days or on weekends. With bottleneck: a segment is slow only below this share of its usual mean too."
+          description: "In place of below_mps: this share of the same figure in the same hour of the last 14 days, on working days or on weekends. With bottleneck: a segment is slow only below this share of its usual mean too. A place with under 20 such readings has no usual speed: a bottleneck there goes by the limit, and another rule gives no verdict. The rule may watch 50,000 places, and lacks data while history cannot be read."
           exclusiveMinimum: 0
           format: double
           maximum: 1
@@ -70,6 +70,7 @@ components:
             - boolean
             - "null"
         created_ms:
+          description: When the rule was made.
           format: int64
           type: integer
         cutoff_ms:
@@ -84,7 +85,7 @@ components:
             - string
             - "null"
         hold_s:
-          description: How long the breach, or a lack of data, must last.
+          description: "How long the breach, or a lack of data, must last. For slow traffic it goes by the readings: the alert needs a reading that is so much newer than those that began the breach, and can fire one refresh later. A lack of data must last at least 10 s."
           format: int64
           maximum: 86400
           minimum: 0
@@ -92,6 +93,7 @@ components:
             - integer
             - "null"
         id:
+          description: The rule's id.
           type: string
         labels:
           additionalProperties:
@@ -147,7 +149,7 @@ components:
             - string
             - "null"
         report_s:
-          description: The longest time between a vehicle's reports. A silence of over twice that, and over 5 s, starts a jam's hold time again. It is at most the query's window, which is the default.
+          description: The longest time between a vehicle's reports. A silence of over twice that, and over 5 s, starts a jam's hold time again. It is at most the query's window, which is the default. Without it, vehicles that report less often than every two windows are missed.
           format: int64
           maximum: 3600
           minimum: 0
@@ -163,7 +165,7 @@ components:
             - array
             - "null"
         selector:
-          description: Watch every query and segment whose labels match, later ones too. Each has its own state and alerts.
+          description: Watch every query and segment whose labels match, later ones too. Each has its own state and alerts. A match that is mixed, or lacks the rule's percentile or threshold, has no_verdict. A cluster may have 100 such rules, with two million matches in all.
           maxLength: 1000
           type:
             - string
@@ -236,6 +238,7 @@ components:
             - "null"
         area:
           $ref: "#/components/schemas/Area"
+          description: Identifies the query's area.
         close_calls:
           description: "With segment, when ok or empty: how many of the readings fit another segment nearly as well. Absent if none."
           format: int64
@@ -257,13 +260,13 @@ components:
             - number
             - "null"
         cutoff_ms:
-          description: "When ok, empty or withheld: it counts each saved reading of its area and window whose counted_from_ms is at most this, and no other."
+          description: "When ok, empty or withheld: it counts each saved reading of its area and window whose counted_from_ms is at most this, and no other. In a live answer it is the window's end plus the query's grace_ms. In history it is the seal of the last bin that ended 30 s ago, or of the step's end if that is later."
           format: int64
           type:
             - integer
             - "null"
         doubt:
-          description: "When ok, empty or withheld: why these readings may not be those of the road. The figures are true of the saved readings, but no verdict, rank or end of an alert rests on them. Absent if there is no doubt."
+          description: "When ok, empty or withheld: why these readings may not be those of the road. The reasons are unobserved, refused, silent, without_heading, without_class, without_tag and mixed. Without readings, one refusal or one reading that lacks a field is enough. The figures are true of the saved readings, but no verdict, rank or end of an alert rests on them. Absent if there is no doubt."
           items:
             enum:
               - unobserved
@@ -278,9 +281,11 @@ components:
             - array
             - "null"
         end_ms:
+          description: The window's end, which is not part of it.
           format: int64
           type: integer
         epsilon:
+          description: The query's own.
           format: double
           type: number
         error:
@@ -331,12 +336,13 @@ components:
             - string
             - "null"
         observed:
-          description: "When ok, empty or withheld: at least this share of the area's cell-seconds had a writer, times the share of vehicles that were not shed. Where the refused readings outnumber those that were saved there, it is at most the share that was saved. It is 1 in normal running."
+          description: "When ok, empty or withheld: at least this share of the area's cell-seconds had a writer, times the share of vehicles that were not shed. Where the refused readings outnumber those that were saved there, it is at most the share that was saved. It is 1 in normal running. It is lower for time before the cluster began, and stays low for an outage whose readings were all saved later. It can be far below the truth, since it goes by whole cells and groups, and counts a reading each time that it is shed. The share that was shed is partly an estimate."
           format: double
           type:
             - number
             - "null"
         query:
+          description: The query's id.
           type: string
         reason:
           description: "When a gap: why. When an incomplete step of history: suspended, if bins of it were given up while the query was."
@@ -344,7 +350,7 @@ components:
             - string
             - "null"
         refused:
-          description: "When ok, empty or withheld: how many readings of the query's cells and classes were turned away during the window, as late, early or expired. Absent if none."
+          description: "When ok, empty or withheld: how many readings of the query's cells and classes were turned away during the window, as late, early or expired. Absent if none. A reading counts each time that it is refused, in the second of the refusal and by the class that it states, whatever its tag."
           format: int64
           minimum: 0
           type:
@@ -379,7 +385,7 @@ components:
             - number
             - "null"
         silent_stations:
-          description: "When ok, empty or withheld: how many stations and sources that serve the area were out of touch during the window. Their senders may have reached nobody. Absent if none."
+          description: "When ok, empty or withheld: how many stations and sources that serve the area were out of touch during the window. Their senders may have reached nobody. Absent if none. A station serves the area if it is nearest to one of its cells, or has sent its groups readings in the last two minutes. Every source serves every area. Each counts until it is back, banned or forgotten."
           format: int64
           type:
             - integer
@@ -391,9 +397,11 @@ components:
             - number
             - "null"
         start_ms:
+          description: The window's start.
           format: int64
           type: integer
         status:
+          description: See the manual's page on queries and answers. Only ok has values.
           enum:
             - ok
             - empty
@@ -402,7 +410,7 @@ components:
             - gap
           type: string
         thin:
-          description: "When ok or empty: one vehicle can account for the readings, but for at most two. The figures are true of them, but show no standstill, and get no rank or verdict. Absent if not."
+          description: "When ok or empty: one vehicle can account for the readings, but for at most two. The figures are true of them, but show no standstill, and get no rank or verdict. Absent if not. It sets aside the most readings that one stop can send within 90 s. In history, that may be all that two neighbouring bins have."
           type:
             - boolean
             - "null"
@@ -421,7 +429,7 @@ components:
             - array
             - "null"
         vehicles:
-          description: "When ok or empty: an estimate of how many vehicles sent the readings. From about 40 on it is how many that report alike would tell as much. Absent where there are none, over 512 readings a second, or readings without ids or from before 0.10.0."
+          description: "When ok or empty: an estimate of how many vehicles sent the readings. From about 40 on it is how many that report alike would tell as much. Absent where there are none, over 512 readings a second, or readings without ids or from before 0.10.0. Nine times in ten it is 0.6 to 1.5 times the true number."
           format: int32
           minimum: 0
           type:
@@ -492,6 +500,7 @@ components:
       additionalProperties: false
       properties:
         bbox:
+          description: West, south, east, north.
           items:
             format: double
             type: number
@@ -501,6 +510,7 @@ components:
             - array
             - "null"
         digest:
+          description: A hash of the area.
           type: string
       required:
         - digest
@@ -755,7 +765,7 @@ components:
           description: That segment's.
           type: string
         segments:
-          description: Those of the queue, from its front.
+          description: Those of the queue, from its front. A queue continues across holes of up to 200 m. A mixed segment is never slow.
           items:
             type: string
           type: array
@@ -782,6 +792,7 @@ components:
       additionalProperties: false
       properties:
         bottlenecks:
+          description: The worst first.
           items:
             $ref: "#/components/schemas/Bottleneck"
           type: array
@@ -790,9 +801,11 @@ components:
           format: double
           type: number
         end_ms:
+          description: Its end.
           format: int64
           type: integer
         start_ms:
+          description: The start of the window or period.
           format: int64
           type: integer
         total:
@@ -1282,6 +1295,7 @@ components:
       properties:
         areas:
           $ref: "#/components/schemas/FeatureCollection"
+          description: A query is registered for each feature, with the other fields as in a single query. A line may have its own properties width_m and mixed_with.
         backfill_from_ms:
           format: int64
           maximum: 7258118400000
@@ -1307,7 +1321,7 @@ components:
             - array
             - "null"
         direction:
-          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted."
+          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted. Of two segments that are equally near, the earlier counts. The corridor's segments times its cells may be at most 4 million."
           enum:
             - along
             - against
@@ -1355,7 +1369,7 @@ components:
             - string
             - "null"
         id_property:
-          description: The property that gives each query its id. By default a feature's id, or else its name.
+          description: The property that gives each query its id. By default a feature's id, or else its name. A long whole number keeps all its digits.
           type:
             - string
             - "null"
@@ -1376,7 +1390,7 @@ components:
             - object
             - "null"
         limit_property:
-          description: The property that gives each query its limit_mps. Without thresholds_mps, that is its threshold too.
+          description: The property that gives each query its limit_mps. Without thresholds_mps, that is its threshold too. A number may come as text, and a null or a blank is no value.
           type:
             - string
             - "null"
@@ -1645,6 +1659,7 @@ components:
           anyOf:
             - $ref: "#/components/schemas/Geometry"
             - type: "null"
+          description: A polygon, taken exactly with its edges, or a line with width_m. It may reach beyond the city, but not lie wholly outside. It may have 100,000 vertices, of which a corridor has 11 for each segment. Its edges may enter cells 250,000 times, and 20,000 may cross one cell.
         asked_min_count:
           description: The min_count that it was registered with, if archive_min_count has raised that.
           format: int64
@@ -1696,7 +1711,7 @@ components:
           description: Of the area, as in each answer.
           type: string
         direction:
-          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted."
+          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted. Of two segments that are equally near, the earlier counts. The corridor's segments times its cells may be at most 4 million."
           enum:
             - along
             - against
@@ -1769,7 +1784,7 @@ components:
             - boolean
             - "null"
         min_count:
-          description: An answer over fewer readings is withheld.
+          description: An answer over fewer readings is withheld. It counts readings, of which one vehicle can send 60 in a minute.
           exclusiveMaximum: 9223372036854776000
           format: int64
           minimum: 0
@@ -1777,7 +1792,7 @@ components:
             - integer
             - "null"
         min_speed_mps:
-          description: Slower readings are left out.
+          description: "Slower readings are left out. They are left out of count too. Speeds are saved in hundredths, so give it in hundredths: 8.33 for 30 km/h."
           format: double
           maximum: 163.8
           minimum: 0
@@ -1820,7 +1835,7 @@ components:
             - string
             - "null"
         patience_s:
-          description: How long after a window's end missing data is waited for. By default 5.
+          description: "How long after a window's end missing data is waited for. By default 5. With a late_s it counts from the cut-off. Otherwise a long grace_ms does not use it up: after the seal, the patience less 500 ms is left, up to 3 s. If no merger answers, a gap comes 3 to 8 s after it."
           format: double
           maximum: 3600
           minimum: 0
@@ -1890,6 +1905,7 @@ components:
             - number
             - "null"
         window_s:
+          description: Each answer covers so many seconds, from its end less this, up to but not including its end. It is at most the city's retention_s.
           format: int64
           maximum: 3600
           minimum: 1
@@ -1994,6 +2010,7 @@ components:
             - array
             - "null"
         refused:
+          description: The queries that were refused. The others succeeded.
           items:
             $ref: "#/components/schemas/Refusal"
           type: array
@@ -2136,11 +2153,14 @@ components:
       properties:
         area:
           $ref: "#/components/schemas/Geometry"
+          description: The line to register in place of the road's own.
         mixed_with:
+          description: The name of a road that could not be kept out.
           type:
             - string
             - "null"
         width_m:
+          description: The width to register.
           format: double
           type: number
       required:
@@ -2391,6 +2411,7 @@ components:
       additionalProperties: false
       properties:
         answers:
+          description: One for each step of each query or segment. A step with no selected bin is empty, with an observed of 0.
           items:
             $ref: "#/components/schemas/Answer"
           type:
@@ -2427,6 +2448,7 @@ components:
             - string
             - "null"
         from_ms:
+          description: The period's start, a multiple of the city's history_bin_s.
           format: int64
           maximum: 7258118400000
           minimum: 0
@@ -2506,6 +2528,7 @@ components:
             - array
             - "null"
         to_ms:
+          description: The period's end, which is not part of it.
           format: int64
           maximum: 7258118400000
           minimum: 0
@@ -2735,6 +2758,7 @@ components:
           format: int64
           type: integer
         no_readings:
+          description: No vehicle reported.
           format: int64
           type: integer
         thin:
@@ -3026,12 +3050,15 @@ components:
       additionalProperties: false
       properties:
         query:
+          description: The query's id.
           type: string
         segment:
+          description: For a query on a network.
           type:
             - string
             - "null"
         since_ms:
+          description: As for a rule on one query.
           format: int64
           type:
             - integer
@@ -3174,6 +3201,7 @@ components:
       additionalProperties: false
       properties:
         accuracy_m:
+          description: The standard deviation of the readings' positions.
           format: double
           type: number
         created_ms:
@@ -3181,6 +3209,7 @@ components:
           format: int64
           type: integer
         left_hand:
+          description: Traffic keeps left.
           type:
             - boolean
             - "null"
@@ -3491,6 +3520,7 @@ components:
           anyOf:
             - $ref: "#/components/schemas/Geometry"
             - type: "null"
+          description: A polygon, taken exactly with its edges, or a line with width_m. It may reach beyond the city, but not lie wholly outside. It may have 100,000 vertices, of which a corridor has 11 for each segment. Its edges may enter cells 250,000 times, and 20,000 may cross one cell.
         backfill_from_ms:
           description: Its history is made from the archive, back to the bin that has this time.
           format: int64
@@ -3517,7 +3547,7 @@ components:
             - array
             - "null"
         direction:
-          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted."
+          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted. Of two segments that are equally near, the earlier counts. The corridor's segments times its cells may be at most 4 million."
           enum:
             - along
             - against
@@ -3569,7 +3599,7 @@ components:
             - number
             - "null"
         min_count:
-          description: An answer over fewer readings is withheld.
+          description: An answer over fewer readings is withheld. It counts readings, of which one vehicle can send 60 in a minute.
           exclusiveMaximum: 9223372036854776000
           format: int64
           minimum: 0
@@ -3577,7 +3607,7 @@ components:
             - integer
             - "null"
         min_speed_mps:
-          description: Slower readings are left out.
+          description: "Slower readings are left out. They are left out of count too. Speeds are saved in hundredths, so give it in hundredths: 8.33 for 30 km/h."
           format: double
           maximum: 163.8
           minimum: 0
@@ -3607,7 +3637,7 @@ components:
             - string
             - "null"
         patience_s:
-          description: How long after a window's end missing data is waited for. By default 5.
+          description: "How long after a window's end missing data is waited for. By default 5. With a late_s it counts from the cut-off. Otherwise a long grace_ms does not use it up: after the seal, the patience less 500 ms is left, up to 3 s. If no merger answers, a gap comes 3 to 8 s after it."
           format: double
           maximum: 3600
           minimum: 0
@@ -3662,6 +3692,7 @@ components:
             - number
             - "null"
         window_s:
+          description: Each answer covers so many seconds, from its end less this, up to but not including its end. It is at most the city's retention_s.
           format: int64
           maximum: 3600
           minimum: 1
@@ -3709,6 +3740,7 @@ components:
           anyOf:
             - $ref: "#/components/schemas/Geometry"
             - type: "null"
+          description: A polygon, taken exactly with its edges, or a line with width_m. It may reach beyond the city, but not lie wholly outside. It may have 100,000 vertices, of which a corridor has 11 for each segment. Its edges may enter cells 250,000 times, and 20,000 may cross one cell.
         backfill_from_ms:
           description: Its history is made from the archive, back to the bin that has this time.
           format: int64
@@ -3735,7 +3767,7 @@ components:
             - array
             - "null"
         direction:
-          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted."
+          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted. Of two segments that are equally near, the earlier counts. The corridor's segments times its cells may be at most 4 million."
           enum:
             - along
             - against
@@ -3789,7 +3821,7 @@ components:
             - number
             - "null"
         min_count:
-          description: An answer over fewer readings is withheld.
+          description: An answer over fewer readings is withheld. It counts readings, of which one vehicle can send 60 in a minute.
           exclusiveMaximum: 9223372036854776000
           format: int64
           minimum: 0
@@ -3797,7 +3829,7 @@ components:
             - integer
             - "null"
         min_speed_mps:
-          description: Slower readings are left out.
+          description: "Slower readings are left out. They are left out of count too. Speeds are saved in hundredths, so give it in hundredths: 8.33 for 30 km/h."
           format: double
           maximum: 163.8
           minimum: 0
@@ -3827,7 +3859,7 @@ components:
             - string
             - "null"
         patience_s:
-          description: How long after a window's end missing data is waited for. By default 5.
+          description: "How long after a window's end missing data is waited for. By default 5. With a late_s it counts from the cut-off. Otherwise a long grace_ms does not use it up: after the seal, the patience less 500 ms is left, up to 3 s. If no merger answers, a gap comes 3 to 8 s after it."
           format: double
           maximum: 3600
           minimum: 0
@@ -3882,6 +3914,7 @@ components:
             - number
             - "null"
         window_s:
+          description: Each answer covers so many seconds, from its end less this, up to but not including its end. It is at most the city's retention_s.
           format: int64
           maximum: 3600
           minimum: 1
@@ -3900,6 +3933,7 @@ components:
           anyOf:
             - $ref: "#/components/schemas/Geometry"
             - type: "null"
+          description: As in a query.
         bbox:
           description: "With network: only the segments that reach into this box: west, south, east, north."
           items:
@@ -3934,7 +3968,7 @@ components:
             - string
             - "null"
         direction:
-          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted."
+          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted. Of two segments that are equally near, the earlier counts. The corridor's segments times its cells may be at most 4 million."
           enum:
             - along
             - against
@@ -4066,6 +4100,7 @@ components:
             - array
             - "null"
         to_ms:
+          description: The period's end, which is not part of it. A period may reach the present, and be 400 days long, or archive_days.
           format: int64
           maximum: 7258118400000
           minimum: 0
@@ -4108,7 +4143,7 @@ components:
       additionalProperties: false
       properties:
         assumed_limit_mps:
-          description: "For a jam on a street without a limit: the lowest that its kind of road usually has, which the other figures go by."
+          description: "For a jam on a street without a limit: the lowest that its kind of road usually has, which the other figures go by. That is 80 km/h for a motorway, 50 for a trunk road, 20 for a minor one, and otherwise 30."
           format: double
           type:
             - number
@@ -4126,6 +4161,7 @@ components:
           description: It is a standstill, or share_of_limit is under 0.4, and at most 0.5 without one stop.
           type: boolean
         limit_mps:
+          description: The posted limit, if the place has one.
           format: double
           type:
             - number
@@ -4134,6 +4170,7 @@ components:
           description: The segment's or the query's name, or else its id.
           type: string
         query:
+          description: The query's id.
           type: string
         segment:
           description: For a query on a network.
@@ -4145,6 +4182,7 @@ components:
           format: double
           type: number
         standstill:
+          description: Nine readings in ten stand still.
           type: boolean
       required:
         - query
@@ -4206,6 +4244,7 @@ components:
           anyOf:
             - $ref: "#/components/schemas/Geometry"
             - type: "null"
+          description: A polygon, taken exactly with its edges, or a line with width_m. It may reach beyond the city, but not lie wholly outside. It may have 100,000 vertices, of which a corridor has 11 for each segment. Its edges may enter cells 250,000 times, and 20,000 may cross one cell.
         asked_min_count:
           description: The min_count that it was registered with, if archive_min_count has raised that.
           format: int64
@@ -4254,7 +4293,7 @@ components:
           description: Of the area, as in each answer.
           type: string
         direction:
-          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted."
+          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted. Of two segments that are equally near, the earlier counts. The corridor's segments times its cells may be at most 4 million."
           enum:
             - along
             - against
@@ -4327,7 +4366,7 @@ components:
             - boolean
             - "null"
         min_count:
-          description: An answer over fewer readings is withheld.
+          description: An answer over fewer readings is withheld. It counts readings, of which one vehicle can send 60 in a minute.
           exclusiveMaximum: 9223372036854776000
           format: int64
           minimum: 0
@@ -4335,7 +4374,7 @@ components:
             - integer
             - "null"
         min_speed_mps:
-          description: Slower readings are left out.
+          description: "Slower readings are left out. They are left out of count too. Speeds are saved in hundredths, so give it in hundredths: 8.33 for 30 km/h."
           format: double
           maximum: 163.8
           minimum: 0
@@ -4378,7 +4417,7 @@ components:
             - string
             - "null"
         patience_s:
-          description: How long after a window's end missing data is waited for. By default 5.
+          description: "How long after a window's end missing data is waited for. By default 5. With a late_s it counts from the cut-off. Otherwise a long grace_ms does not use it up: after the seal, the patience less 500 ms is left, up to 3 s. If no merger answers, a gap comes 3 to 8 s after it."
           format: double
           maximum: 3600
           minimum: 0
@@ -4448,6 +4487,7 @@ components:
             - number
             - "null"
         window_s:
+          description: Each answer covers so many seconds, from its end less this, up to but not including its end. It is at most the city's retention_s.
           format: int64
           maximum: 3600
           minimum: 1
@@ -4480,6 +4520,7 @@ components:
             - number
             - "null"
         end_ms:
+          description: Its end.
           format: int64
           type: integer
         free_flow_s:
@@ -4487,6 +4528,7 @@ components:
           format: double
           type: number
         length_m:
+          description: The route's length.
           format: double
           type: number
         lottr:
@@ -4502,16 +4544,19 @@ components:
             - number
             - "null"
         p50_s:
+          description: The median of the quarter hours' estimates. It needs 20 of them.
           format: double
           type:
             - number
             - "null"
         p80_s:
+          description: The 80th percentile of the quarter hours' estimates. It needs 20 of them.
           format: double
           type:
             - number
             - "null"
         p95_s:
+          description: The 95th percentile of the quarter hours' estimates. It needs 20 of them.
           format: double
           type:
             - number
@@ -4532,6 +4577,7 @@ components:
           format: int64
           type: integer
         start_ms:
+          description: The start of the window or period.
           format: int64
           type: integer
         travel_time_index:
@@ -4590,16 +4636,19 @@ components:
             - number
             - "null"
         p50_s:
+          description: The median of the quarter hours' estimates. It needs 20 of them.
           format: double
           type:
             - number
             - "null"
         p80_s:
+          description: The 80th percentile of the quarter hours' estimates. It needs 20 of them.
           format: double
           type:
             - number
             - "null"
         p95_s:
+          description: The 95th percentile of the quarter hours' estimates. It needs 20 of them.
           format: double
           type:
             - number
@@ -4670,11 +4719,14 @@ components:
           format: double
           type: number
         length_m:
+          description: The route's length.
           format: double
           type: number
         line:
           $ref: "#/components/schemas/StreetLine"
+          description: The route as a GeoJSON line.
         segments:
+          description: Their ids, in the order of travel.
           items:
             type: string
           type: array
@@ -4742,7 +4794,7 @@ components:
             - number
             - "null"
         below_share_of_usual:
-          description: "In place of below_mps: this share of the same figure in the same hour of the last 14 days, on working days or on weekends. With bottleneck: a segment is slow only below this share of its usual mean too."
+          description: "In place of below_mps: this share of the same figure in the same hour of the last 14 days, on working days or on weekends. With bottleneck: a segment is slow only below this share of its usual mean too. A place with under 20 such readings has no usual speed: a bottleneck there goes by the limit, and another rule gives no verdict. The rule may watch 50,000 places, and lacks data while history cannot be read."
           exclusiveMinimum: 0
           format: double
           maximum: 1
@@ -4760,7 +4812,7 @@ components:
             - boolean
             - "null"
         hold_s:
-          description: How long the breach, or a lack of data, must last.
+          description: "How long the breach, or a lack of data, must last. For slow traffic it goes by the readings: the alert needs a reading that is so much newer than those that began the breach, and can fire one refresh later. A lack of data must last at least 10 s."
           format: int64
           maximum: 86400
           minimum: 0
@@ -4804,7 +4856,7 @@ components:
             - string
             - "null"
         report_s:
-          description: The longest time between a vehicle's reports. A silence of over twice that, and over 5 s, starts a jam's hold time again. It is at most the query's window, which is the default.
+          description: The longest time between a vehicle's reports. A silence of over twice that, and over 5 s, starts a jam's hold time again. It is at most the query's window, which is the default. Without it, vehicles that report less often than every two windows are missed.
           format: int64
           maximum: 3600
           minimum: 0
@@ -4820,7 +4872,7 @@ components:
             - array
             - "null"
         selector:
-          description: Watch every query and segment whose labels match, later ones too. Each has its own state and alerts.
+          description: Watch every query and segment whose labels match, later ones too. Each has its own state and alerts. A match that is mixed, or lacks the rule's percentile or threshold, has no_verdict. A cluster may have 100 such rules, with two million matches in all.
           maxLength: 1000
           type:
             - string
@@ -4867,6 +4919,7 @@ components:
             - array
             - "null"
         mean_mps:
+          description: A low and a high end, which hold the mean of all traffic about nine times in ten.
           items:
             format: double
             type: number
@@ -4895,15 +4948,19 @@ components:
       additionalProperties: false
       properties:
         high:
+          description: The exact share is at most this, which is within twice epsilon of low.
           format: double
           type: number
         low:
+          description: The exact share is at least this.
           format: double
           type: number
         share:
+          description: The share of the weight that is strictly faster, from 0 to 1.
           format: double
           type: number
         speed_mps:
+          description: One of the query's thresholds, rounded to 0.01.
           format: double
           type: number
       required:
@@ -5019,6 +5076,7 @@ components:
             - string
             - "null"
         kind:
+          description: Its segments have this as their label road.
           enum:
             - motorway
             - trunk
@@ -5052,10 +5110,12 @@ components:
             - number
             - "null"
         name:
+          description: The street's name, or else its number.
           type:
             - string
             - "null"
         one_way:
+          description: Traffic goes only as the line does.
           type:
             - boolean
             - "null"
@@ -5225,6 +5285,7 @@ components:
             - array
             - "null"
         end_ms:
+          description: Its end.
           format: int64
           type: integer
         estimate_s:
@@ -5238,6 +5299,7 @@ components:
           format: double
           type: number
         length_m:
+          description: The route's length.
           format: double
           type: number
         length_with_readings:
@@ -5261,6 +5323,7 @@ components:
             - string
             - "null"
         start_ms:
+          description: The start of the window or period.
           format: int64
           type: integer
         thin:
@@ -5293,6 +5356,7 @@ components:
           format: int64
           type: integer
         memory_bytes:
+          description: The memory that it takes now, at one merger of each pair.
           format: int64
           type: integer
         reason:
@@ -5301,7 +5365,7 @@ components:
             - string
             - "null"
         service:
-          description: A deferred query is answered after the others. A suspended one gets gaps until there is room for it.
+          description: A deferred query is answered after the others. A suspended one gets gaps until there is room for it. It is deferred if it takes over 10 ms a second, and always suspended if it takes over half a core. Mergers that are short suspend first the newest queries, then those that have just grown, and then the most expensive.
           enum:
             - prompt
             - deferred
@@ -5317,15 +5381,19 @@ components:
       additionalProperties: false
       properties:
         high_mps:
+          description: The exact percentile is at most this.
           format: double
           type: number
         low_mps:
+          description: The exact percentile is at least this.
           format: double
           type: number
         quantile:
+          description: One of the query's quantiles.
           format: double
           type: number
         speed_mps:
+          description: The percentile, within the answer's error.
           format: double
           type: number
       required:
@@ -5338,13 +5406,13 @@ components:
       additionalProperties: false
       properties:
         assumed_limit_mps:
-          description: Likewise.
+          description: As in a ranking.
           format: double
           type:
             - number
             - "null"
         delay:
-          description: Likewise.
+          description: As in a ranking.
           format: double
           type:
             - number
@@ -5365,6 +5433,7 @@ components:
             - number
             - "null"
         traffic:
+          description: It is moving also in a jam that crawls. It is thin if one vehicle's stop can explain the answer, and unobserved if the answer is in doubt. It is no_traffic only if a final answer has no readings and no doubt. It is stale if the next answer is over 10 s overdue, and no_data for any other answer without a figure.
           enum:
             - standstill
             - moving
@@ -5432,6 +5501,7 @@ components:
             - integer
             - "null"
         last_event_id:
+          description: The id of the last event received, as in the header Last-Event-ID.
           pattern: ^[0-9]{1,18}(-[0-9]{1,19}){0,9}$
           type:
             - string
@@ -6106,6 +6176,7 @@ paths:
       summary: Stream answers, from a position for each query
   /v1/ask:
     post:
+      description: A window gets one answer, and a period a list. A gateway takes 16 questions at a time. A question that takes over 3 s gets 202, with its job's path in Location. A step is incomplete if the archive lacks any of its seconds, or any second in which its late readings could have arrived. So is time before the cluster began, unless it was imported or continued. While the store fails, a period gets 503, and the stations answer a window that is within their retention.
       operationId: ask
       requestBody:
         content:
@@ -6267,7 +6338,7 @@ paths:
             - manage
       summary: Cancel a long question
     get:
-      description: It waits up to a second for the answers.
+      description: "It waits up to a second for the answers. Ask the gateway that has the job, with the same token. A job that nobody has asked about for ten minutes is forgotten, and so are all but the last 32 results. It is then 404: ask again."
       operationId: get-job
       parameters:
         - in: path
@@ -6455,6 +6526,7 @@ paths:
       summary: List who changed what, the oldest first
   /v1/cells:
     get:
+      description: It is over the readings of the last few seconds, and has no error bound. A token that may not manage is shown only the cells with at least 10 readings.
       operationId: cells
       responses:
         "200":
@@ -7743,7 +7815,7 @@ paths:
       summary: List the deleted queries whose history is kept
   /v1/history/import:
     post:
-      description: The reply is 204 if all were taken. A bin that the cluster records itself is not, and a reply of 200 lists those.
+      description: The reply is 204 if all were taken. A bin that the cluster records itself is not, and a reply of 200 lists those. Each bin replaces any earlier import of it. Each request makes a file for each day, and a day that has 500 files of one token replies 429 until it has been compacted.
       operationId: import-history
       requestBody:
         content:
@@ -8553,7 +8625,7 @@ paths:
       summary: Raise late_s in the running cluster
   /v1/latest:
     get:
-      description: The places are those that GET /v1/queries lists for the same parameters, with segments=true. One that has no answer yet is left out, except from GeoJSON.
+      description: The places are those that GET /v1/queries lists for the same parameters, with segments=true. One that has no answer yet is left out, except from GeoJSON. With over 500 queries, a new jam may take 5 s longer to enter a ranking.
       operationId: list-latest
       parameters:
         - description: Ids of queries. None means all of them.
@@ -8816,6 +8888,7 @@ paths:
       summary: End the caller's session
   /v1/metrics:
     get:
+      description: Each query makes about twenty series, such as gridline_answer_speed_meters_per_second, so choose among many. At most 100,000 segments are given. A speed is absent unless its answer is ok, so look for jams in gridline_answer_standing_ratio too. Join with gridline_query_info for names, and with gridline_query_labels for labels.
       operationId: answer-metrics
       parameters:
         - description: Ids of queries. None means all of them.
@@ -9125,7 +9198,7 @@ paths:
             - read
       summary: Show a road network
     put:
-      description: The reply comes once the map is durable. The same body again is harmless. Queries on the network take up a new version without missing a window.
+      description: The reply comes once the map is durable. The same body again is harmless. Queries on the network take up a new version without missing a window. A map that is malformed, or too large for some node, is refused, and the running one stays. A segment's history is incomplete for the time of a version that lacks it. A query on a network takes no area, width_m, direction, heading_deg, limit_mps or mixed_with. Without thresholds_mps, each segment has its limit as its threshold.
       operationId: put-network
       parameters:
         - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
@@ -9246,6 +9319,7 @@ paths:
                                   - type: number
                                 description: The ids of the street's segments begin with this. It may be beside the properties or among them.
                               kind:
+                                description: Its segments have this as their label road.
                                 enum:
                                   - motorway
                                   - trunk
@@ -9279,6 +9353,7 @@ paths:
                                   - number
                                   - "null"
                               name:
+                                description: The street's name, or else its number.
                                 type:
                                   - string
                                   - "null"
@@ -10415,6 +10490,7 @@ paths:
       summary: Register a query for each feature of a FeatureCollection
   /v1/queries/{id}:
     delete:
+      description: Its history is kept. Its id and its cost are free at once, but its area takes room at the mergers until its last bins are stored.
       operationId: delete-query
       parameters:
         - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
@@ -10574,7 +10650,7 @@ paths:
             - read
       summary: Show a query
     patch:
-      description: Its answers go on from the new first_end_ms, with a new generation. The same body again is harmless.
+      description: Its answers go on from the new first_end_ms, with a new generation. The same body again is harmless. A quantile or threshold that an alert rule uses cannot be removed.
       operationId: change-query
       parameters:
         - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
@@ -10694,7 +10770,7 @@ paths:
             - manage
       summary: Change a query, and keep its history
     put:
-      description: The reply comes once the query is durable. The same body again is harmless; another body under the same id is a conflict.
+      description: The reply comes once the query is durable. The same body again is harmless; another body under the same id is a conflict. An id has up to 200 characters, but no control characters.
       operationId: put-query
       parameters:
         - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
@@ -10806,7 +10882,7 @@ paths:
       summary: Register a standing query
   /v1/queries/{id}/bottlenecks:
     get:
-      description: They are those of the newest window. With from_ms and to_ms they are those of that period, in whole steps of about five minutes, added up by their heads.
+      description: "They are those of the newest window. With from_ms and to_ms they are those of that period, in whole steps of about five minutes, added up by their heads. A period may have 400 days, and 2^30 bins of segments: a month of 120,000 segments."
       operationId: bottlenecks
       parameters:
         - in: path
@@ -11031,7 +11107,7 @@ paths:
             - manage
       summary: Remove the history of a deleted query, for good
     get:
-      description: The times and the step are multiples of the city's history_bin_s, and the step divides the span into at most 10,000.
+      description: The times and the step are multiples of the city's history_bin_s, and the step divides the span into at most 10,000. A request that needs over an eighth of the gateway's memory gets 422. A gateway reads the store for four requests at a time, one for each token, and one that has waited for 30 s gets 503.
       operationId: get-history
       parameters:
         - in: path
@@ -11532,7 +11608,7 @@ paths:
       summary: Estimate how a route's travel time varies
   /v1/queries/{id}/route:
     get:
-      description: It is the quickest at the limits, whatever the traffic. The map has no turn restrictions.
+      description: It is the quickest at the limits, whatever the traffic. The map has no turn restrictions. Streets meet where they share a vertex. Where a name fits several places, the nearest is taken. A route may have 2,000 segments.
       operationId: route
       parameters:
         - in: path
@@ -11638,7 +11714,7 @@ paths:
       summary: Find the route between two ends
   /v1/queries/{id}/travel-time:
     get:
-      description: It is that of the newest window. With from_ms and to_ms the reply is a list, which has one for each step of history.
+      description: It is that of the newest window. With from_ms and to_ms the reply is a list, which has one for each step of history. Its steps times its segments may be ten million.
       operationId: travel-time
       parameters:
         - in: path
@@ -11811,6 +11887,7 @@ paths:
       summary: Estimate a route's travel time
   /v1/revision:
     get:
+      description: A request that got no reply may still run later. So get the revision before a change, and add it to every try, which is then refused with 409 if its subject has changed since. Without a revision, a change is meant for the moment at which it reached the gateway, and gets 503 if its subject may have changed since.
       operationId: get-revision
       responses:
         "200":
@@ -11997,7 +12074,7 @@ paths:
       summary: List the streets, as GeoJSON
   /v1/streets/fit:
     post:
-      description: It registers nothing. A road with no other beside it comes back as it is.
+      description: It registers nothing. A road with no other beside it comes back as it is. A corridor is narrowed to end half-way to a road that goes the same way, and has a gap where that road is under 10 to 14 m away. It stays 10 to 30 m from a faster road, which suits position errors of about 5 m. If a road is too close for three quarters of its length, it is mixed_with that road. A request may have 1,000 km of road, up to 100 m wide.
       operationId: fit-roads
       requestBody:
         content:

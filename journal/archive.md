@@ -79,7 +79,7 @@ Alternately, three runs of each, on six cores with eight hours' files, while thr
 | Gridline, that box | 46 to 60 s | 13 to 22 s |
 | the busiest street in a bucket at 20 ms, one town | 133 to 144 s; 30,500 requests | **151 s; 52,000 requests** |
 
-Eight hours are too few to fill the cores and a bucket's 48 reads, and each question's fixed cost is multiplied by 90. [A day's files](../docs/archive.md#a-month) gave a third of these times on a quiet machine.
+Eight hours are too few to fill the cores and a bucket's 48 reads, and each question's fixed cost is multiplied by 90. [A day's files](#a-month) gave a third of these times on a quiet machine.
 
 **The new order has a price.** There are more row groups, and DuckDB parses all of each footer, so it became up to three times slower. That flatters the comparison on the same files:
 against its times on the old ones, Gridline is 5 to 7 times as fast for the median street, and 1.6 to 2.5 times for the busiest. One direction's row groups are also further apart, which costs a bucket requests.
@@ -96,6 +96,60 @@ Up to five minutes of it come from a merger, which sent all rows of the street's
 The request now has the area's box and sectors. In single profiles on overloaded cores, the gateway's CPU for one question went from 0.44 s to about 0.2 s.
 
 That cluster ran for 65 minutes, in which both mergers and both gateways were killed twice, once for over three minutes. Its senders were told that 393,145,069 readings were saved, and two questions about the whole town counted exactly as many. The benchmark's own check of each place failed, by under 0.1%: on that overloaded machine another 237,000 had been late or shed.
+
+## Times of questions
+
+The runs behind the sizes and times in the manual.
+
+Sizes, with the [benchmark](../docs/benchmark.md)'s made-up traffic, from `go test ./cmd/gridline -run - -bench ArchiveSize -benchtime 1x`:
+
+| readings a second | bytes a reading | with heading and class | a day |
+|---|---|---|---|
+| 500, at four stations | 5.4 | 6.5 | 0.23 to 0.28 GB |
+| 5,000 at each station, as in the full city of 2 million | 4.8 | 5.8 | 830 GB to 1.0 TB for that city |
+
+Writing a reading takes a merger about 50 ns, and compacting it takes a gateway 65 ns: together a quarter of a core for the full city.
+A merger whose `--history-mb` is less than a piece's frames, at 7 to 9 bytes a reading, fetches the rest from the stations again.
+
+Each piece takes three requests of a bucket: it is written, read once and removed. That is about 900 a day for each station, or 4,400 in a city of over 64.
+
+### A month
+
+A day's files of 10,000 readings a second, scaled up, with the cluster on six cores of a shared AMD EPYC. A thousand streets are ranked by their traffic in one direction.
+
+| | readings a second | a folder, in three towns | a bucket, in the first | its requests |
+|---|---|---|---|---|
+| the median street | 5 to 8 | 0.8, 0.9, 1.8 s | 5.9 s | 5,400 |
+| the 900th | 78 to 109 | 1.7, 2.6, 7.0 s | 28 s | 26,000 |
+| the busiest | 480 to 740 | 4.3, 3.3, 12.3 s | 55 s | 52,000 |
+| the square kilometre around that | 7,200 to 8,400 | 24, 22, 62 s | 97 s | 76,000 |
+
+    taskset -c 0-5 go test ./cmd/gridline -run - -bench ArchiveReads -benchtime 5x -archive-hours 24 -archive-seed 11
+
+The towns have the seeds 11, 12 and 13, and one run each. Other work overloaded the machine during the third, and during the bucket's, which adds `-archive-bucket 20ms` as the time of a request.
+The folder is in the page cache. A real month is 150 GB, of which the busiest street needs about a tenth, so a slow disk can set the time.
+
+With `-duckdb PYTHON`, DuckDB counts the streets' bounding boxes in the same files. It took 14 to 22 times as long as Gridline for the median street, 4 to 7.5 for the 900th, and 2.8 to 3.8 for the busiest.
+That is three runs each of two towns, with eight hours' files.
+
+### The last hour, timed
+
+`window_s` 3600, asked when 270 s of it are in no file yet. It is one run, with the whole cluster and its senders on two cores.
+
+| at 100,000 readings a second | readings | time |
+|---|---|---|
+| the median street | 210,000 | 0.04 s |
+| the 900th | 3.4 million | 0.10 s |
+| the busiest | 18 million | 0.24 s |
+| the square kilometre around that | 318 million | 2.3 s |
+
+Run `gridline load --rate 100000 --seed 7` for an hour against a cluster with the archive on and no file of streets, here of eight stations and 418 cells. Then:
+
+    go test ./cmd/gridline -run - -bench ArchiveLastHour -benchtime 3x -archive-seed 7 -archive-live DIR
+
+Its check of the counts passes only if every reading was saved.
+
+Time goes by the readings that lie near the area and head its way. Steps that are shorter than a file take about a third longer, and a backfill of over eight queries at one station reads their cells whole.
 
 ## Not done
 

@@ -48,9 +48,33 @@ That is not enough for a city with 900 files a day, so old days are looked at on
 
 ## Against 0.7.0
 
-Three runs of each in turn, on six cores of an idle machine, for 400 streets so that the old code ends soon. [The full size](../docs/history.md#what-it-costs) was run with the new code alone.
+Three runs of each in turn, on six cores of an idle machine, for 400 streets so that the old code ends soon. [The full size](#at-full-size) was run with the new code alone.
 
 | | 0.7.0 | now |
 |---|---|---|
 | a year | 15.7, 18.3, 17.4 s | 0.21, 0.21, 0.26 s |
 | a week by quarter hours | 10.7, 10.4, 11.9 s; 950 MB | 1.09, 1.13, 1.51 s; 95 MB |
+
+## At full size
+
+The runs behind the sizes and times in the manual.
+
+History takes about 5% of the mergers' CPU in `city` and a tenth in `streets`, and does not show in the p99. That is with bins of 30 s, ten times as many as by default: `gridline-lab bench --profile city --seed 1 --history-bin 30`, twice with and twice without `--no-history`.
+
+| size | a day | a bin | 400 days |
+|---|---|---|---|
+| `city` | 430 MB | 300 bytes | 170 GB |
+| `streets` | 4.5 GB | 150 bytes | 1.8 TB |
+| [a million segments](segment-history.md) with 2 readings a second each | 50 GB | 175 bytes | 20 TB |
+
+That is `go test ./cmd/gridline -run - -bench HistorySize`, without late readings. A bin has at most about 4/`epsilon` entries, so a larger `epsilon` or `history_bin_s` makes history smaller. An imported reading takes 8 bytes more, and 29 in the archive.
+A bin has an addition for each `history_bin_s` of `late_s`, and an empty one takes 2 to 3 bytes (`go test ./internal/history -run - -bench RowsOfADay`). So with a `late_s` of hours, keep the bins long.
+
+| 3,200 streets, with 5 to 250 readings a bin | three runs | the command's memory |
+|---|---|---|
+| one answer each, for a year | 0.68, 0.74, 0.76 s | |
+| a week by quarter hours, to a CSV file of 2.15 million rows | 8.9, 8.1, 6.8 s | 94 MB |
+| importing 100 million readings from Parquet, with no archive | 34.6, 31.6, 28.8 s | 800 MB |
+
+That is [`historybench`](../internal/lab/historybench/main.go), on six cores of an AMD EPYC, with 16 GB of bins and 19 GB of sums in the page cache.
+A bucket has not been timed. A year of one query takes about 90 requests. An idle cluster of two gateways and two mergers makes at most 44,000 a day, mostly to tell who [owns the history](../docs/history.md#in-a-new-cluster).

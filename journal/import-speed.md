@@ -19,4 +19,4 @@ Each query of a tally used to try every cell of a station that had readings, whi
 Weighing a few readings by distance still scans all the speeds between them, for 7 CPU-s.
 
 In three runs of each in turn, on six cores of an idle machine, a day of 7 million readings took 15.0, 15.8 and 15.9 s with 0.7.0, and 3.3, 3.5 and 3.7 s now. At that size memory has grown, from 610 to 880 MB.
-[The full size](../docs/history.md#what-it-costs) was run with the new code alone. DuckDB's figure is of another file of the same size, and was not measured again.
+[The full size](history-sums.md#at-full-size) was run with the new code alone. DuckDB's figure is of another file of the same size, and was not measured again.

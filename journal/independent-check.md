@@ -233,7 +233,7 @@ Up to eight ran at once, on cores with room. During the runs of `run.py` the mac
 - **Seed 5303** shed nothing while its mergers were starved, so the first run's thousand did not return. That fits the suspected benchmark, and does not prove it.
   The one reading was first sent 27 s late, into three faults in a row, and had its last try in the second before a fourth. It is also from the second before a station lost files, so the second bug is not ruled out.
 - **Seed 54002 is a published limit.** Every try fell while one member was paused and another had a damaged disk, or in the full restart that followed and outlasted the horizon. The check excuses that only for readings first sent over 20 s late, and these were 16 to 18 s late.
-- **Seed 54001 was the check's mistake.** At the end its senders send nothing new, but go on resending. Those seconds had many refusals and hardly a reading, for which `GridlineNoData` is [documented](../docs/api.md#alerts). All six began after the load had stopped.
+- **Seed 54001 was the check's mistake.** At the end its senders send nothing new, but go on resending. Those seconds had many refusals and hardly a reading, for which `GridlineNoData` is [documented](../docs/alerts.md#rules). All six began after the load had stopped.
 - The first starts of 54010 and 54011 were refused, before any node ran: `cutoffs` must be the first process of its namespace.
 
 **Empty variables.** With 24 `GRIDLINE_` variables empty, `up --tls` and `status` work. Without the change `up` fails, and so does `status` for an empty `GRIDLINE_CA`, `GRIDLINE_DIR` or `GRIDLINE_TOKEN_FILE`. A wrong or missing token, and an unknown authority, are still refused.

@@ -65,7 +65,7 @@ so the leader charges only [what the second then lacks](bugs/paused-station-look
 ## What is left
 
 One refused reading marks the whole of its group's second, so under a long overload `observed` is far below the share of readings that were saved.
-A station that is cut off from a working group, or a radio that is dead, does not show. [The guarantees](../docs/observed.md) list the limits.
+A station that is cut off from a working group, or a radio that is dead, does not show. [The guarantees](../docs/api.md#when-an-answer-is-in-doubt) list the limits.
 
 ## Measure, and do not estimate
 

@@ -8,7 +8,7 @@ One query for a whole network needs each reading's segment instead. To keep coun
 A prototype had settled that the match is stateless: it found 95.2% at 8 m, where a hidden Markov model found 95.7% at 1,100 to 1,400 ns a reading.
 But it worked in a plane, built its tables with floating point, indexed the map's whole box, took an unknown limit for 0, and had never met a speeder.
 
-[The manual](../docs/roads.md#the-matching-rule) states the rule that we chose. [Network queries](network-queries.md) use it.
+[The manual](../docs/reference/matching.md) states the rule that we chose. [Network queries](network-queries.md) use it.
 
 ## The truth
 

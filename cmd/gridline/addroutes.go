@@ -27,6 +27,12 @@ type queryAddRoutesCommand struct {
 	stretchFlags
 }
 
+func (*queryAddRoutesCommand) Help() string {
+	return `Each query follows the route's shape, and includes both stops. Without shapes.txt, the lines between stops are straight.
+Several ways between two stops get a query each, and so does each leg of a way that goes up a road and comes back.
+If a newer schedule moves a way by over 10 m, it gets a new query, and the old one is kept for its history. Flawed rows are quoted and skipped.`
+}
+
 func (c *queryAddRoutesCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	routes, flaws, err := c.readRoutes()
 	if flaws.Count > 0 {

@@ -23,7 +23,11 @@ type applyCommand struct {
 }
 
 func (*applyCommand) Help() string {
-	return `A file is {"queries": {"ID": {...}}, "rules": {"ID": {...}}, "networks": {"NAME": {...}}}, with the API's own JSON. "gridline dump DIR" writes the present ones so.`
+	return `A file is {"queries": {"ID": {...}}, "rules": {"ID": {...}}, "networks": {"NAME": {...}}}, with the API's own JSON. "gridline dump DIR" writes the present ones so.
+Every .json file that is not hidden is read, and a mistake in any of them changes nothing. A file may also raise "late_s", and list under "idle_rules" the rules whose query is gone.
+
+A query is changed in place if only its percentiles, thresholds, times, name, labels or limit differ. Otherwise it is replaced, and its history ends.
+A rule that differs is replaced, and its alerts are resolved. A step that the cluster refuses leaves its query or rule as it was, and the exit status is 1.`
 }
 
 // applied is what apply prints for programs.

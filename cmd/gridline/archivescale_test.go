@@ -37,7 +37,7 @@ import (
 	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
-// These benchmarks give the figures of docs/archive.md, which has their commands. They check each answer against the traffic that was made.
+// These benchmarks give the figures of journal/archive.md, which has their commands. They check each answer against the traffic that was made.
 
 var (
 	archiveHours  = flag.Int("archive-hours", 6, "how many hours BenchmarkArchiveReads makes")

@@ -62,7 +62,11 @@ func (*restoreCommand) Help() string {
 the old one's history and archive, if they are in its store and the old one has stopped. A restore that was cut short can be run again.
 
 A shorter late_s is raised, and another cluster gets the bans, which both take the right to administer. The backup's own cluster gets the masks
-that it lacks, even those that were lifted since. Queries' waits are rounded up to this cluster's grace_ms plus whole seconds. The audit log is not restored.`
+that it lacks, even those that were lifted since. Queries' waits are rounded up to this cluster's grace_ms plus whole seconds. The audit log is not restored.
+
+A query gets the history of the backed-up query with the same area, filters, weight and epsilon, so its id may be edited. If the old cluster ran on
+after the new one began, or the new one has run for over an hour, --moved is needed, and gives up the old cluster's later readings.
+A query with bins of its own from before the retention keeps those, unless --replace is given. A cluster that was founded as the city's first cannot continue another.`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {

@@ -35,7 +35,11 @@ func (*exportCommand) Help() string {
   gridline export harbor -o rush-hour.parquet --after 5m --for 2h
   gridline export streets --topic speeds --brokers kafka-1:9092
 
-A kill loses nothing that was received. A Parquet file is brought up to date from time to time; until it is finished, all its rows are also in FILE` + export.LogSuffix + `.`
+A kill loses nothing that was received. A Parquet file is brought up to date from time to time; until it is finished, all its rows are also in FILE` + export.LogSuffix + `.
+Windows that the gateways no longer keep, after five minutes, become a gap.
+
+An export to Kafka needs the rights to write and to read the topic, and waits while Kafka is down. Run one for each query and topic:
+a second would repeat the messages, as may a restart soon after partitions were added.`
 }
 
 func (c *exportCommand) Validate() error {

@@ -273,7 +273,7 @@ type historyShowCommand struct {
 }
 
 func (*historyShowCommand) Help() string {
-	return `The true percentile is always within the brackets. Examples:
+	return `The true percentile is always within the brackets. Days, hours and steps of whole days follow the clocks, so a day may have 23 or 25 hours. Examples:
 
   gridline history harbor --from 7d --to 0d --step 15m -p 85 -o last-week.csv
   gridline history 'route-7/*' --from 2027-03-01 --to 2027-04-01 --days mon-fri --hours 7-10 --unit mph

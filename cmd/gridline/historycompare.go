@@ -23,7 +23,9 @@ type historyCompareCommand struct {
 }
 
 func (*historyCompareCommand) Help() string {
-	return `The true change is always within the brackets. They cover the error of the sketches. "Slower" and "faster" also need periods of like days and hours, and a change that stands out from their scatter. Example:
+	return `The true change is always within the brackets. They cover the error of the sketches. "Slower" and "faster" also need periods of like days and hours, and a change that stands out from their scatter.
+With four days or more in each period, a t test on like days must give odds of 1 in 15,000, or 1 in 400 for a change of a tenth. Shorter periods need
+four quarter hours, a change of a tenth and odds of 1 in a million. A period ends with its newest final bin. Example:
 
   gridline history compare high-street --before 2027-03-01..2027-03-08 --after 2027-03-15..2027-03-22 --days mon-fri -p 85`
 }

@@ -41,7 +41,9 @@ func (c *historyImportCommand) Validate() error { return c.checkThin() }
 func (*historyImportCommand) Help() string {
 	return `Times are Unix milliseconds, ISO 8601 or Parquet timestamps. Those without a zone are in that of --tz, or else in the city's, or else in UTC.
 Files may overlap those of earlier imports, or come again: each reading counts once, and a corrected one replaces the old.
-A bin that the cluster records itself is replaced only with --covers, if it has lost its late readings. Examples:
+A bin that the cluster records itself is replaced only with --covers, if it has lost its late readings. Otherwise rows for such a bin make the exit status 1.
+Bins that were backfilled, or imported through the API, are also replaced only with --covers. A query that filters by a field that no row has gets nothing.
+A network's query matches the rows with the map that it began with. The archive takes 4 million rows in a bin, or 2 million with tags. Examples:
 
   gridline history import march.parquet -q high-street -q 'route-7/*'
   gridline history import vendor/ --columns vehicle=unit,time=gps_time --speed-unit mph --tz America/Chicago`

@@ -44,11 +44,16 @@ func TestTheManualsSQLCountsEachReadingOfHistoryOnce(t *testing.T) {
 		Query: "high-street", Generation: 1, StartMS: 1000 * (first + 4*bin), Seconds: bin, ImportedMS: 9, Replaces: 1, Count: 256, Weight: 256, Speeds: []int32{1000}, Weights: []int64{256},
 	}}))
 
-	sql := regexp.MustCompile("(?s)```sql\n(.*?\n)(SELECT .*?)```").FindStringSubmatch(readText(t, "../../docs/history.md"))
+	sql := documentedSQL(t, "Files of history")
 	check(t, os.WriteFile(filepath.Join(dir, "count.sql"), []byte(sql[1]+sql[2]+";"+sql[1]+"SELECT sum(w) FROM speeds"), 0o600))
 	wantSQLCount(t, dir, 1+2+16+32+64+256)
 	check(t, kept.ReplaceMasks(t.Context(), nil, []history.StoredMask{{Mask: api.Mask{Group: 7, Span: api.Span{FromMS: 1000 * (first + 3*bin - 1), ToMS: 1000 * (first + 3*bin + 1)}}, Changes: 1}}))
 	wantSQLCount(t, dir, 1+2+16+64+256)
+}
+
+// documentedSQL returns the first query below a heading. Its WITH clause is at index 1, and its last SELECT at index 2.
+func documentedSQL(t *testing.T, heading string) []string {
+	return regexp.MustCompile("(?s)## " + heading + "\n.*?```sql\n(.*?\n)(SELECT .*?)```").FindStringSubmatch(readText(t, "../../docs/reference/formats.md"))
 }
 
 func wantSQLCount(t *testing.T, dir string, count int) {
@@ -72,7 +77,7 @@ func TestTheManualsSQLCountsEachReadingOfTheArchiveOnce(t *testing.T) {
 	write(300, "", 5, 4)  // delayed readings of an imported second
 	write(600, "_lacking", 5, 8)
 
-	sql := regexp.MustCompile("(?s)```sql\n(.*?\n)(SELECT .*?)```").FindStringSubmatch(readText(t, "../../docs/archive.md"))
+	sql := documentedSQL(t, "Files of the archive")
 	check(t, os.WriteFile(filepath.Join(dir, "count.sql"), []byte(sql[1]+sql[2]+";"+sql[1]+"SELECT count(*) FROM readings"), 0o600))
 	wantSQLCount(t, dir, 1+8)
 

@@ -30,6 +30,12 @@ type initCommand struct {
 	jsonFlag
 }
 
+func (*initCommand) Help() string {
+	return `The extract is a PBF or .osm file, which may be compressed with gzip or bzip2. Paths, driveways, car parks and private roads are left out.
+A stretch of road runs from junction to junction for 100 to 500 m, and less where its name, kind or limit changes. No limit is guessed.
+Stations are placed so that each has the same length of road.`
+}
+
 // An initSummary is what the init command prints.
 type initSummary struct {
 	City      string    `json:"city"`

@@ -65,7 +65,11 @@ func (*kafkaCommand) Help() string {
   gridline kafka readings --brokers kafka-1:9092,kafka-2:9092
   gridline kafka topic.OdeBsmJson --format ode
 
-The token needs the rights to read and to send.`
+The token needs the rights to read and to send. Besides the stations' statuses, the reports count the messages that are bad,
+outside the city, or too_old: in a backlog, and beyond the city's late_s. Tombstones and aborted transactions are passed over.
+
+The source follows new partitions, a topic that is made again, and stations that move. It exits if its group is in use for another cluster,
+or if the brokers refuse its password, certificate, rights or --session-timeout.`
 }
 
 func (c *kafkaCommand) Validate() error {

@@ -37,9 +37,7 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 }
 
 func TestTheGuideToYourOwnCityWorksAsWritten(t *testing.T) {
-	dir := t.TempDir()
-	check(t, os.CopyFS(dir, os.DirFS(helsinki)))
-	follow(t, "city.md", dir)
+	follow(t, "city.md", t.TempDir())
 }
 
 // follow runs a document's commands in dir.
@@ -50,7 +48,7 @@ func follow(t *testing.T, document, dir string) {
 			t.Skip("the tutorial is NOT tested: ", err)
 		}
 	}
-	script := "trap 'kill $(jobs -p); wait' EXIT\n"
+	script := fmt.Sprintf("GRIDLINE_FILES=%q\ntrap 'kill $(jobs -p); wait' EXIT\n", must(filepath.Abs("../..")))
 	if strings.Contains(readText(t, "../../docs/"+document), "duckdb") {
 		script += withDuckDB(t)
 	}

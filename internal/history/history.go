@@ -12,7 +12,7 @@
 //
 // Answers for long steps come from sums of hours, days and months, which are a cache of the bins (see Sum).
 //
-// A file of bins is Parquet with one row for each bin or addition, in order of query and time. docs/history.md describes the layout.
+// A file of bins is Parquet with one row for each bin or addition, in order of query and time. docs/reference/formats.md describes the layout.
 package history
 
 import (

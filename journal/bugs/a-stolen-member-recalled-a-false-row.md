@@ -3,7 +3,7 @@
 Fixed. Security.
 
 **How it showed.** In an independent review, in the simulation, with no other fault. A stolen member said that the coordinators had lost a change, and sent its group's row with every second so far marked as void. That was saved.
-The history of every query is then `incomplete` for good, wherever its area is, and revoking the station does not bring it back. The bins are only [set aside](../../docs/history.md#reading-the-files-yourself).
+The history of every query is then `incomplete` for good, wherever its area is, and revoking the station does not bring it back. The bins are only [set aside](../../docs/reference/formats.md#files-of-history).
 While a merger was down, the row also took 20,000 false jumps, which is new since [rows keep them all](outages-pushed-out-a-doubted-jump.md). By the code, a row of over 4 MB cannot be written, and the attempt ends the leader's term.
 A search for other ways found five. The thief's reports stretched a lost jump, got a false one into the row in two ways, and gave a stopped log an end long ago. And its snapshot gave a peer a false jump.
 

@@ -21,6 +21,6 @@ Three cases show elsewhere than in the count's own second, or not at all, and ea
 
 - A station loses power after a second has ended, and the second is sealed, or closed from disks, before anyone can tell. The next is marked. To do better, each seal would wait for a sync and for word from the home.
 - A whole group is back within 5 s of a power cut. The seconds up to its mark are unobserved, but not the two after it.
-- The station is outside the area and does not write for it. [The manual](../../docs/observed.md#limits) says to give senders several.
+- The station is outside the area and does not write for it. [The manual](../../docs/api.md#when-an-answer-is-in-doubt) says to give senders several.
 
 Tests: `TestAWriterThatDiesLosesNoCountOfAReadingThatItShedPastItsMark`, `TestAHandOverLosesNoCountOfAReadingThatWasShedPastItsEnd` and `TestEverySecondWhoseCountsDieWithAStationSaysSo` in internal/station.

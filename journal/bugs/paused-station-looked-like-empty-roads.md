@@ -45,7 +45,7 @@ So to err low on the left is to be low on the right, which is every ordinary cra
 | Expect a feed's last poll again | Three of some 300 seeds had it low where nothing was lost |
 
 Vehicles' ids were not tried. They would tell some of these runs apart, but not those whose ids change, as in the tests, and [they may be used only to count a reading once](../../docs/security.md#vehicles).
-Nothing is left to try for these. [The guarantees](../../docs/observed.md) list the limits.
+Nothing is left to try for these. [The guarantees](../../docs/api.md#when-an-answer-is-in-doubt) list the limits.
 
 **Where it errs low.** Senders may lag by the grace, so a fall in traffic within the grace before a crash is charged to the crash.
 If nothing was lost, `observed` is then too low until the traffic or the station is back, or the station is replaced (or forgotten, if no readings come at all).

@@ -6,7 +6,7 @@
 
 **Cause.** Any difference beyond the sketches' bands was a change if it reached 0.1 in the unit shown. The mean has no band at all.
 
-**Fix.** A change must reach 1 km/h, judged in m/s, and pass a t test on the days of both periods, or on their quarter hours if either has under four days. Weekdays are set against weekdays, so fast weekends hide nothing. [The manual](../../docs/history.md#verdicts) has the thresholds.
+**Fix.** A change must reach 1 km/h, judged in m/s, and pass a t test on the days of both periods, or on their quarter hours if either has under four days. Weekdays are set against weekdays, so fast weekends hide nothing. [The manual](../../docs/history.md#comparing-two-periods) has the thresholds.
 
 **Cost.** Each place that differs is read a second time, by parts. A step of under an hour can no longer be slower or faster, but for a standstill. One day that is steadily a tenth slower, as in snow, is still called slower.
 

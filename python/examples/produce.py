@@ -1,4 +1,4 @@
-"""Publishes made-up readings to the Kafka topic "readings", for the city in docs/install.md. It needs: pip install kafka-python"""
+"""Publishes made-up readings to the Kafka topic "readings", for the city in docs/tutorial.md. It needs: pip install kafka-python"""
 
 import json
 import random

@@ -1,4 +1,4 @@
-"""Reads the stream of Arrow columns, and gives each row the shape of an event's answer, as docs/api.md describes it. It needs pyarrow."""
+"""Reads the stream of Arrow columns, and gives each row the shape of an event's answer, as docs/reference/formats.md describes it. It needs pyarrow."""
 
 from collections.abc import Iterator
 from typing import BinaryIO

@@ -60,10 +60,14 @@ func (h *questionHandlers) register(rs *routes) {
 	register(rs, operation{
 		route: "POST /v1/ask", right: Read | Manage, longRunning: true, id: "ask", summary: "Ask once about a window, or about any period in the archive",
 		maxBody: maxQueryBytes, replies: map[string]*huma.Response{"200": either, "202": job},
+		details: "A window gets one answer, and a period a list. A gateway takes 16 questions at a time. A question that takes over 3 s gets 202, with its job's path in Location. " +
+			"A step is incomplete if the archive lacks any of its seconds, or any second in which its late readings could have arrived. So is time before the cluster began, unless it was imported or continued. " +
+			"While the store fails, a period gets 503, and the stations answer a window that is within their retention.",
 	}, h.ask)
 	register(rs, operation{
 		route: "GET /v1/ask/{id}", right: Read | Manage, id: "get-job", summary: "Get the progress of a long question, or its answers", refusals: notFound,
-		details: "It waits up to a second for the answers.",
+		details: "It waits up to a second for the answers. " +
+			"Ask the gateway that has the job, with the same token. A job that nobody has asked about for ten minutes is forgotten, and so are all but the last 32 results. It is then 404: ask again.",
 		replies: map[string]*huma.Response{"200": content[api.History](rs, "OK", json), "202": job},
 	}, h.getJob)
 	register(rs, operation{route: "DELETE /v1/ask/{id}", right: Read | Manage, id: "delete-job", summary: "Cancel a long question", refusals: notFound}, h.deleteJob)

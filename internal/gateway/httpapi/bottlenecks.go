@@ -40,7 +40,8 @@ type slowTable struct {
 func (h *bottleneckHandlers) register(rs *routes) {
 	register(rs, operation{
 		route: "GET /v1/queries/{id}/bottlenecks", right: Read, compress: true, id: "bottlenecks", summary: "Rank the bottlenecks of a network",
-		details:  "They are those of the newest window. With from_ms and to_ms they are those of that period, in whole steps of about five minutes, added up by their heads.",
+		details: "They are those of the newest window. With from_ms and to_ms they are those of that period, in whole steps of about five minutes, added up by their heads. " +
+			"A period may have 400 days, and 2^30 bins of segments: a month of 120,000 segments.",
 		refusals: []int{http.StatusNotFound},
 	}, h.list)
 }

@@ -36,7 +36,10 @@ func (h *clusterHandlers) register(rs *routes) {
 	}, h.status)
 	register(rs, operation{route: "GET /v1/plan", right: Read, id: "plan", summary: "Show the cells that are split and the forms of delivery, and why"}, h.plan)
 	register(rs, operation{route: "GET /v1/city", right: Read, id: "city", summary: "Show the city's box, stations, grid and settings"}, h.describeCity)
-	register(rs, operation{route: "GET /v1/cells", right: Read, id: "cells", summary: "Show each cell's current median speed, for a map"}, h.cells)
+	register(rs, operation{
+		route: "GET /v1/cells", right: Read, id: "cells", summary: "Show each cell's current median speed, for a map",
+		details: "It is over the readings of the last few seconds, and has no error bound. A token that may not manage is shown only the cells with at least 10 readings.",
+	}, h.cells)
 	register(rs, operation{route: "GET /v1/targets", right: access.Monitor, id: "targets", summary: "List the nodes, for Prometheus's service discovery"}, h.targets)
 
 	refusals := func() []int { return []int{http.StatusNotFound, http.StatusConflict} }

@@ -43,6 +43,8 @@ func (h *exportHandlers) register(rs *routes) {
 	register(rs, operation{
 		route: "GET /v1/metrics", right: Read, compress: true, id: "answer-metrics", summary: "Show the newest answers and the alerts' states as Prometheus metrics",
 		refusals: []int{http.StatusNotFound}, replies: map[string]*huma.Response{"200": content[string](rs, "The metrics.", "text/plain")},
+		details: "Each query makes about twenty series, such as gridline_answer_speed_meters_per_second, so choose among many. At most 100,000 segments are given. " +
+			"A speed is absent unless its answer is ok, so look for jams in gridline_answer_standing_ratio too. Join with gridline_query_info for names, and with gridline_query_labels for labels.",
 	}, h.answerMetrics)
 }
 

@@ -36,7 +36,8 @@ func (h *findHandlers) register(rs *routes) {
 	}, h.listQueries)
 	register(rs, operation{
 		route: "GET /v1/latest", right: Read, compress: true, id: "list-latest", summary: "Show the newest answers of many queries",
-		details:  "The places are those that GET /v1/queries lists for the same parameters, with segments=true. One that has no answer yet is left out, except from GeoJSON.",
+		details: "The places are those that GET /v1/queries lists for the same parameters, with segments=true. One that has no answer yet is left out, except from GeoJSON. " +
+			"With over 500 queries, a new jam may take 5 s longer to enter a ranking.",
 		refusals: []int{http.StatusNotFound}, replies: orGeoJSON[api.LatestAnswers](rs),
 	}, h.listLatest)
 	register(rs, operation{
@@ -50,7 +51,9 @@ func (h *findHandlers) register(rs *routes) {
 	}, h.listStreets)
 	register(rs, operation{
 		route: "POST /v1/streets/fit", right: Manage, id: "fit-roads", summary: "Make corridors that keep the streets beside them out",
-		details: "It registers nothing. A road with no other beside it comes back as it is.", maxBody: maxQueryBytes,
+		details: "It registers nothing. A road with no other beside it comes back as it is. " +
+			"A corridor is narrowed to end half-way to a road that goes the same way, and has a gap where that road is under 10 to 14 m away. It stays 10 to 30 m from a faster road, " +
+			"which suits position errors of about 5 m. If a road is too close for three quarters of its length, it is mixed_with that road. A request may have 1,000 km of road, up to 100 m wide.", maxBody: maxQueryBytes,
 	}, h.fitRoads)
 }
 

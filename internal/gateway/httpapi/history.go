@@ -58,7 +58,8 @@ func (h *historyHandlers) register(rs *routes) {
 	notFound := []int{http.StatusNotFound}
 	register(rs, operation{
 		route: "GET /v1/queries/{id}/history", right: Read, id: "get-history", summary: "Answer for any choice of a query's bins", refusals: notFound,
-		details: "The times and the step are multiples of the city's history_bin_s, and the step divides the span into at most 10,000.",
+		details: "The times and the step are multiples of the city's history_bin_s, and the step divides the span into at most 10,000. " +
+			"A request that needs over an eighth of the gateway's memory gets 422. A gateway reads the store for four requests at a time, one for each token, and one that has waited for 30 s gets 503.",
 		replies: orGeoJSON[api.History](rs),
 	}, h.getHistory)
 	register(rs, operation{

@@ -51,7 +51,9 @@ func (h *networkHandlers) register(rs *routes) {
 	notFound := []int{http.StatusNotFound}
 	register(rs, operation{
 		route: "PUT /v1/networks/{id}", right: Manage, changes: true, id: "put-network", summary: "Make a road network, or give it a new version",
-		details: "The reply comes once the map is durable. The same body again is harmless. Queries on the network take up a new version without missing a window.",
+		details: "The reply comes once the map is durable. The same body again is harmless. Queries on the network take up a new version without missing a window. " +
+			"A map that is malformed, or too large for some node, is refused, and the running one stays. A segment's history is incomplete for the time of a version that lacks it. " +
+			"A query on a network takes no area, width_m, direction, heading_deg, limit_mps or mixed_with. Without thresholds_mps, each segment has its limit as its threshold.",
 		maxBody: maxMapBytes, unchecked: true, streamed: content[givenMap](rs, "", "application/json"),
 		replies: map[string]*huma.Response{"201": content[api.Network](rs, "The network is new.", "application/json")},
 	}, h.put)

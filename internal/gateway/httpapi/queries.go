@@ -30,7 +30,8 @@ type queryHandlers struct {
 func (h *queryHandlers) register(rs *routes) {
 	register(rs, operation{
 		route: "PUT /v1/queries/{id}", right: Manage, changes: true, id: "put-query", summary: "Register a standing query",
-		details:  "The reply comes once the query is durable. The same body again is harmless; another body under the same id is a conflict.",
+		details: "The reply comes once the query is durable. The same body again is harmless; another body under the same id is a conflict. " +
+			"An id has up to 200 characters, but no control characters.",
 		refusals: []int{http.StatusConflict}, maxBody: maxQueryBytes,
 		replies: map[string]*huma.Response{"201": content[api.Registered](rs, "The query is new.", "application/json")},
 	}, h.putQuery)
@@ -39,11 +40,13 @@ func (h *queryHandlers) register(rs *routes) {
 	}, h.getQuery)
 	register(rs, operation{
 		route: "PATCH /v1/queries/{id}", right: Manage, changes: true, id: "change-query", summary: "Change a query, and keep its history",
-		details:  "Its answers go on from the new first_end_ms, with a new generation. The same body again is harmless.",
+		details: "Its answers go on from the new first_end_ms, with a new generation. The same body again is harmless. " +
+			"A quantile or threshold that an alert rule uses cannot be removed.",
 		refusals: []int{http.StatusNotFound, http.StatusConflict}, maxBody: maxRuleBytes,
 	}, h.changeQuery)
 	register(rs, operation{
 		route: "DELETE /v1/queries/{id}", right: Manage, changes: true, id: "delete-query", summary: "End a query", refusals: []int{http.StatusNotFound},
+		details: "Its history is kept. Its id and its cost are free at once, but its area takes room at the mergers until its last bins are stored.",
 	}, h.deleteQuery)
 	register(rs, operation{
 		route: "POST /v1/queries", right: Manage, changes: true, id: "put-collection", summary: "Register a query for each feature of a FeatureCollection",

@@ -17,7 +17,11 @@ import (
 type revisionHandlers struct{ backend *backend }
 
 func (h *revisionHandlers) register(rs *routes) {
-	register(rs, operation{route: "GET /v1/revision", right: Manage, id: "get-revision", summary: "Show the revision for a change of queries or rules"}, h.show)
+	register(rs, operation{
+		route: "GET /v1/revision", right: Manage, id: "get-revision", summary: "Show the revision for a change of queries or rules",
+		details: "A request that got no reply may still run later. So get the revision before a change, and add it to every try, which is then refused with 409 if its subject has changed since. " +
+			"Without a revision, a change is meant for the moment at which it reached the gateway, and gets 503 if its subject may have changed since.",
+	}, h.show)
 	register(rs, operation{route: "GET /v1/admin/revision", right: Administer, id: "get-admin-revision", summary: "Show the revision for a change of tokens, nodes or groups"}, h.show)
 }
 

@@ -28,11 +28,13 @@ func (h *travelHandlers) register(rs *routes) {
 	notFound := []int{http.StatusNotFound}
 	register(rs, operation{
 		route: "GET /v1/queries/{id}/route", right: Read, compress: true, id: "route", summary: "Find the route between two ends",
-		details: "It is the quickest at the limits, whatever the traffic. The map has no turn restrictions.", refusals: notFound,
+		details: "It is the quickest at the limits, whatever the traffic. The map has no turn restrictions. " +
+			"Streets meet where they share a vertex. Where a name fits several places, the nearest is taken. A route may have 2,000 segments.", refusals: notFound,
 	}, h.describe)
 	register(rs, operation{
 		route: "GET /v1/queries/{id}/travel-time", right: Read, compress: true, id: "travel-time", summary: "Estimate a route's travel time",
-		details:  "It is that of the newest window. With from_ms and to_ms the reply is a list, which has one for each step of history.",
+		details: "It is that of the newest window. With from_ms and to_ms the reply is a list, which has one for each step of history. " +
+			"Its steps times its segments may be ten million.",
 		refusals: notFound, replies: map[string]*huma.Response{"200": content[api.TravelTime](rs, "OK", "application/json")},
 	}, h.estimate)
 	register(rs, operation{

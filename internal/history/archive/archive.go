@@ -9,7 +9,7 @@
 //
 // Small files wait in one folder until their hour is over, and are then merged into the folder of their day.
 // The files of the days never overlap, so any program that reads them all counts each reading once, if it leaves out the rows that are marked may_repeat.
-// docs/archive.md describes the layout.
+// docs/reference/formats.md describes the layout.
 package archive
 
 import (

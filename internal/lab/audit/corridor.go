@@ -46,7 +46,7 @@ func AreaOf(q api.Query) (*Area, error) {
 	return a, nil
 }
 
-// addSegment adds a part for one segment, as docs/api.md describes it. It ends in half a circle, and begins in one too if it
+// addSegment adds a part for one segment, as docs/reference/formats.md describes it. It ends in half a circle, and begins in one too if it
 // is the first of its line.
 func (a *Area) addSegment(from, to point, radius float64, first bool) {
 	ring, start := halfCircle(from, to, radius), halfCircle(to, from, radius)

@@ -2,7 +2,7 @@
 //
 // Each direction is a sequence of messages, each an eight-byte header and then fixed-size rows. Nothing needs parsing,
 // and a reader knows from the header how much to wait for. A batch carries a number of the sender's choice, and its ack
-// carries the same one, because batches are not acknowledged in order. docs/ingest.md is the reference for other
+// carries the same one, because batches are not acknowledged in order. docs/reference/formats.md is the reference for other
 // implementations.
 package batch
 

@@ -1,4 +1,4 @@
-// Package columns writes and reads answers as an Apache Arrow IPC stream (docs/api.md).
+// Package columns writes and reads answers as an Apache Arrow IPC stream (docs/reference/formats.md).
 //
 // Each record batch stands by itself, with a row for each answer. Compression is left to HTTP. Speeds and the standing
 // readings are the integers that the mergers found, which compress to a third of what their quotients would.

@@ -1,4 +1,4 @@
-// Package resume is the rule by which a subscriber tells new answers from repeats (docs/api.md). The Go client and the simulation share it.
+// Package resume is the rule by which a subscriber tells new answers from repeats (docs/reference/formats.md). The Go client and the simulation share it.
 package resume
 
 import (
