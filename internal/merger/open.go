@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/parallel"
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
@@ -58,26 +59,45 @@ func (m *Merger) newOpening(e *engine, builders build.Config) *opening {
 	}
 }
 
-// openIfBusy opens a query from a second on, if enough delayed readings arrive in its area.
-func (e *engine) openIfBusy(now node.Now, q *query.State, first reading.Second) {
+// openBusy opens those of some queries in whose areas enough delayed readings arrive, each from the second that first gives.
+// When a late feed begins, that is thousands at once.
+func (e *engine) openBusy(now node.Now, queries []*query.State, first func(*query.State) reading.Second) {
 	o := e.opening
-	if o.rates.InAll() < o.rate || e.pending.Newest() < q.FiledUntil || !q.MayOpen() {
+	if o.rates.InAll() < o.rate {
 		return
 	}
-	// Without a filter the frames tell, before a flood has been filed.
-	if q.FiledRate() < o.rate && !(q.Filter.KeepsAll() && q.Course == nil && o.rates.Reaches(o.rate, q.Compiled.Cover.Inner())) {
-		return
+	var busy []*query.State
+	for _, q := range queries {
+		if e.isBusy(q) {
+			busy = append(busy, q)
+		}
 	}
-	if !q.IsSimple() {
-		return
+	outlines := make([]*pane.Outline, len(busy))
+	parallel.ForChunked(e.workers, len(busy), func(_, i int) {
+		if busy[i].IsSimple() {
+			outlines[i] = o.store.Tiling.OutlineOf(busy[i].Compiled)
+		}
+	})
+	for i, q := range busy {
+		if outlines[i] != nil {
+			o.queries.Remove(q)
+			q.Open(now, o.store, outlines[i], first(q))
+			o.queries.Add(q)
+			o.changed = true
+		}
 	}
-	o.queries.Remove(q)
-	q.Open(now, o.store, first)
-	o.queries.Add(q)
-	o.changed = true
 }
 
-// openAtStart is openIfBusy for a query that has counted nothing yet.
+func (e *engine) isBusy(q *query.State) bool {
+	o := e.opening
+	if e.pending.Newest() < q.FiledUntil || !q.MayOpen() {
+		return false
+	}
+	// Without a filter the frames tell, before a flood has been filed.
+	return q.FiledRate() >= o.rate || q.Filter.KeepsAll() && q.Course == nil && o.rates.Reaches(o.rate, q.Compiled.Cover.Inner())
+}
+
+// openAtStart is openBusy for a query that has counted nothing yet.
 func (e *engine) openAtStart(now node.Now, q *query.State) {
 	newest := e.pending.Newest()
 	first := newest - pane.SettleAge
@@ -85,7 +105,8 @@ func (e *engine) openAtStart(now node.Now, q *query.State) {
 		first -= restoreSlack
 	}
 	q.LiveFrom = newest + 1
-	e.openIfBusy(now, q, min(max(first, q.Oldest(), e.view.Cluster.First), newest+1))
+	first = min(max(first, q.Oldest(), e.view.Cluster.First), newest+1)
+	e.openBusy(now, []*query.State{q}, func(*query.State) reading.Second { return first })
 }
 
 // reviewOpen is called before anything of a second is built. Once for each, it opens and closes queries from that second on.
@@ -125,11 +146,7 @@ func (e *engine) reviewOpen(now node.Now, second reading.Second) {
 	}
 	o.store.Forget(max(needs, newest-pane.SettleAge-restoreSlack-mostOpenLag), needsOld)
 	o.store.Shrink(o.room)
-	if o.rates.InAll() >= o.rate {
-		for _, q := range e.served[1].All() {
-			e.openIfBusy(now, q, max(o.reviewed+1, q.LiveFrom))
-		}
-	}
+	e.openBusy(now, e.served[1].All(), func(q *query.State) reading.Second { return max(o.reviewed+1, q.LiveFrom) })
 	o.reviewed = second
 }
 

@@ -55,8 +55,7 @@ func (q *State) IsSimple() bool {
 }
 
 // Open begins a range with a second, or as soon after it as the store can. No frame of that or a later second may have been filed for the query.
-func (q *State) Open(now node.Now, store *arrivals.Store, first reading.Second) {
-	outline := store.Tiling.OutlineOf(q.Compiled)
+func (q *State) Open(now node.Now, store *arrivals.Store, outline *pane.Outline, first reading.Second) {
 	first = store.Hold(now, outline.Patches, first)
 	q.open = &open{store: store, outline: outline, first: first, end: LastSecond, cutoff: first, binned: first, oldBinned: first}
 	q.open.oldest = first - q.openSeconds()

@@ -48,36 +48,45 @@ func (u patchUse) clipped() *patchUse {
 func (t *Tiling) OutlineOf(q *Query) *Outline {
 	uses, last := map[Patch]*patchUse{}, Patch(-1)
 	var lastUse *patchUse
-	use := func(tile uint32, how uint8) {
-		if p := Patch(tile / patchTiles); p != last {
-			if uses[p] == nil {
-				uses[p] = new(patchUse)
+	use := func(first, end uint32, how uint8) {
+		for first < end {
+			p := Patch(first / patchTiles)
+			if p != last {
+				if uses[p] == nil {
+					uses[p] = new(patchUse)
+				}
+				last, lastUse = p, uses[p]
 			}
-			last, lastUse = p, uses[p]
+			for within := min(end, uint32(p+1)*patchTiles); first < within; first++ {
+				lastUse.byTile[first%patchTiles] = how
+			}
 		}
-		lastUse.byTile[tile%patchTiles] = how
 	}
 	inner := uint8(innerCell)
 	if q.Filter.ReadsAttributes() {
 		inner = clippedCell
 	}
 	for _, tile := range q.tiles {
-		for within := tile; within < t.ends[tile]; within++ {
-			use(within, inner)
-		}
+		use(tile, t.ends[tile], inner)
 	}
 	for _, cell := range q.border {
-		use(cell.tile, clippedCell)
+		use(cell.tile, cell.tile+1, clippedCell)
 	}
 	o := &Outline{Patches: slices.Sorted(maps.Keys(uses)), uses: make([]patchUse, len(uses))}
 	for i, p := range o.Patches {
 		o.uses[i] = *uses[p]
-		o.uses[i].allInner = true
-		for tile := uint32(p) * patchTiles; tile < min(uint32(p+1)*patchTiles, uint32(len(t.ends))); tile++ {
-			o.uses[i].allInner = o.uses[i].allInner && (t.ends[tile] > tile+1 || uses[p].byTile[tile%patchTiles] == innerCell)
-		}
+		o.uses[i].allInner = t.isAllInner(p, &o.uses[i])
 	}
 	return o
+}
+
+func (t *Tiling) isAllInner(p Patch, u *patchUse) bool {
+	for tile := uint32(p) * patchTiles; tile < min(uint32(p+1)*patchTiles, uint32(len(t.ends))); tile++ {
+		if u.byTile[tile%patchTiles] != innerCell && t.ends[tile] == tile+1 {
+			return false
+		}
+	}
+	return true
 }
 
 // Size is about the memory that the outline takes.
