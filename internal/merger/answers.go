@@ -43,8 +43,8 @@ type answerer struct {
 
 	resumed      node.Now          // when the merger last started or resumed after a pause
 	blocks       map[uint64]*block // by key, divided by blockKeys
-	nextDeadline int64             // the earliest of them all
-	behind       []*query.State    // those that have used up their turn with further windows due
+	nextDeadline int64             // the earliest deadline of any block
+	behind       []*query.State    // queries that have used up their turn with further windows due
 	buffers      []*answerBuffer   // one for each chunk of queries
 }
 
@@ -87,7 +87,7 @@ func (a *answerer) count(now node.Now, in *build.Increment, newest reading.Secon
 	a.updateAndAnswer(now, queries, newest, func(j int) { in.Apply(growing[j]) }, clocks)
 }
 
-// pass updates and answers the queries, except those that skip chooses, whose indexes it returns. Either function may be nil.
+// pass updates and answers the queries, except the ones that skip chooses, whose indexes it returns. update and skip may be nil.
 func (a *answerer) pass(now node.Now, queries []*query.State, newest reading.Second, update func(i int), skip func(i int) bool, clocks timebox.Clocks) (skipped []int) {
 	const chunkQueries, prefetched = 64, 16
 	chunks := (len(queries) + chunkQueries - 1) / chunkQueries
@@ -197,8 +197,8 @@ func (a *answerer) sureFrom() reading.Second {
 	return a.cluster.MovedBy()
 }
 
-// waits reports whether a query's next window may still get its data.
-// One that stands by gets no more time for each try, or missed windows that never fit would keep it from the new ones.
+// waits reports whether a query's next window may still get its data. A query that stands by gets no fresh patience
+// for each try, or missed windows that never fit in memory would keep it from its new windows.
 func (a *answerer) waits(q *query.State, millis int64) bool {
 	return !q.Suspended() || q.Once || q.Account.StandsBy() && millis < max(a.patienceEnd(q, q.End()+q.Delay), a.clock.Millis(a.resumed)+maxCatchUp)
 }

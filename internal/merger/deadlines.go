@@ -43,7 +43,7 @@ func (a *answerer) enforceDeadlines(now node.Now, all *query.Table, newest readi
 	return now.Mono + time.Duration(min(max(a.nextDeadline, millis)-millis, 1000))*time.Millisecond
 }
 
-// takeOverdue returns queries whose times have come, and clears those.
+// takeOverdue returns queries whose deadlines have passed, and clears their deadlines.
 func (a *answerer) takeOverdue(all *query.Table, millis int64) (queries []*query.State) {
 	var due []uint64
 	a.nextDeadline = never

@@ -18,8 +18,8 @@ type arrival struct {
 	message wire.Message
 	encoded [][]byte
 
-	frames   []*form.Frame // those that are well formed
-	err      error         // of one that is not
+	frames   []*form.Frame // the frames that are well formed
+	err      error         // the error of a malformed frame
 	unpacked bool
 
 	confirmed *form.Frame // the final frame, if the message confirms a speculative one
@@ -38,7 +38,7 @@ func (a *arrival) unpack(c *city.City) {
 	}
 }
 
-// confirm adds an unpacked confirmation's difference, if it has one, to a speculative frame, if there is one.
+// confirm makes the confirmed frame: the speculative frame, which may be nil, plus the readings that the confirmation adds, if any.
 func (a *arrival) confirm(speculative *form.Frame) {
 	a.confirmed = speculative
 	if speculative != nil && len(a.frames) > 0 {

@@ -38,7 +38,7 @@ import (
 // Config is a merger's settings. Only Name and Run are required.
 type Config struct {
 	Name         string
-	Run          uint64 // must differ from that of every earlier run under this name
+	Run          uint64 // must differ from the number of every earlier run under this name
 	HistoryBytes int    // memory for recent frames
 	Workers      int    // how many goroutines one call may use; the number changes no result
 	Log          *slog.Logger
@@ -218,7 +218,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		m.fetcher.FollowPlan(now, m.neededGroups())
 		m.nextTick = now.Mono
 	}
-	if first { // One that runs is not stopped: it suspends what it has no room for.
+	if first { // Only at the start: a merger that is running is not stopped, but suspends the queries that it has no room for.
 		for _, e := range m.engines {
 			e.queries.MemoryAtStart = m.config.MemoryLimit
 		}

@@ -73,7 +73,7 @@ func (m *Merger) networkGroups() (groups []city.GroupID) {
 	return groups
 }
 
-// reviewNetworks appends what the budget needs to know of the network queries, and tells the gateways what those take.
+// reviewNetworks appends what the budget needs to know of the network queries, and tells the gateways what each query uses.
 func (m *Merger) reviewNetworks(reviews []budget.Review) []budget.Review {
 	for _, e := range m.engines {
 		usages := &wire.QueryUsages{Layout: e.layout.ID, Territory: e.index}

@@ -15,8 +15,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// The queries of each cadence above a second share one growing span. It collects the frames of
-// new seconds without looking at any query, and is built for those that are served when it ends.
+// All queries with the same cadence above one second share one growing span. The span collects the frames of new
+// seconds without looking at any query, and is built for the queries that are being served when it ends.
 
 const (
 	// With more than crowdedWorker queries for each worker, half a step would not be built during its final seconds. So another span ends leadSeconds before the step.
@@ -37,7 +37,7 @@ func (e *engine) inRush(s reading.Second) bool {
 	})
 }
 
-// extendSpans adds a new second to the growing spans, and ends those that are long enough.
+// extendSpans adds a new second to the growing spans, and ends the spans that are long enough.
 func (e *engine) extendSpans(now node.Now, s reading.Second) {
 	for _, cadence := range view.Steps {
 		p, served := e.growing[cadence], &e.served[cadence]

@@ -20,9 +20,9 @@ import (
 // Nothing waits for a write, and a merger without the file only knows less.
 
 const (
-	// StampFile is in the merger's folder. It has stampRows, and a CRC-32 of the cluster's id and those. Numbers are little-endian.
+	// StampFile is in the merger's folder. It has stampRows, and a CRC-32 of the cluster's id and the rows. Numbers are little-endian.
 	StampFile = "seen-stamps"
-	// The least time between two writes, and after one that has failed.
+	// The least time between two writes, and the least time after a failed write.
 	stampGap, failedStampGap = 100 * time.Millisecond, 10 * time.Second
 )
 

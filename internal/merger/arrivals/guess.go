@@ -10,13 +10,13 @@ import (
 	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
-// A guess is what speculative frames had in one patch. While it is not known to be wrong, it stands for the patch's readings:
-// in each cell that is complete they are the same, and no query reads the others as final.
+// A guess is the delayed readings that speculative frames had in one patch. Until the guess is known to be wrong, it stands in for the
+// patch's final readings: they are the same in every complete cell, and no query treats an incomplete cell as final.
 type guess struct {
 	young []*pane.Young
 	wrong bool
 
-	// These are needed only while the guess may yet turn out to be wrong.
+	// The guessed shares that no final share has matched yet, and the final shares so far. They are needed only while the guess may turn out to be wrong.
 	awaited   []*frame.Share
 	confirmed []*frame.Share
 }
@@ -44,7 +44,8 @@ func (s *Store) Guess(arrival reading.Second, shares []frame.Share) {
 	s.survey(a)
 }
 
-// compareWithGuess takes some of the patch's final shares, and what has been taken so far. It returns those that are to be added.
+// compareWithGuess checks some of the patch's final shares against the guess, given the coverage so far. It returns the
+// shares that must be added to the patch's final readings, of which there are none while the guess holds.
 func (p *patch) compareWithGuess(final []*frame.Share, taken *coverage.Coverage) []*frame.Share {
 	g := p.guess
 	if g.wrong {

@@ -20,9 +20,9 @@ type cellCounts struct {
 
 const mostBehind = 10
 
-// Note takes a new frame of a city with so many cells.
+// Note counts a new frame's delayed readings. cells is the number of cells in the city.
 func (r *Rates) Note(f *frame.Frame, cells int) {
-	if f.Second < r.newest-mostBehind { // A group whose clock was ahead has misled it.
+	if f.Second < r.newest-mostBehind { // A group whose clock was ahead has set newest too far on.
 		r.newest = 0
 	}
 	for r.newest = max(r.newest, f.Second-2); r.newest < f.Second; r.newest++ {
@@ -53,7 +53,7 @@ func (c *cellCounts) clear() {
 // InAll is how many arrive in the whole city, as far as the merger gets its frames.
 func (r *Rates) InAll() int { return max(r.counts[0].total, r.counts[1].total) }
 
-// Reaches reports whether at least so many arrive in some cells.
+// Reaches reports whether at least rate delayed readings a second arrive in the given cells.
 func (r *Rates) Reaches(rate int, cells []grid.CellRange) bool {
 	for i := range r.counts {
 		c, sum := &r.counts[i], 0

@@ -74,7 +74,8 @@ func (s *Store) narrowed(r Region) Region {
 	return r.Clipped()
 }
 
-// version returns a source's readings in a patch, and whether those are the final ones, which a block has in its place.
+// version returns a source's readings in a patch, and whether they are the final readings. Once a
+// block has been made, it holds the final readings in the patch's place.
 func (a *second) version(source Source, in pane.Patch) (final bool, _ []*pane.Young) {
 	switch p := &a.patches[in]; {
 	case source == Final, source == Corrections && p.guess.isWrong():
@@ -105,7 +106,7 @@ func (s *Store) CountAlone(c *pane.Counter, q *pane.Query, outline *pane.Outline
 	return c.CountAlone(s.Tiling, q, outline, s.slicesOf(regions), box)
 }
 
-// Cohorts returns those of one query's readings of some disjoint regions.
+// Cohorts returns the cohorts of one query's readings in some disjoint regions.
 func (s *Store) Cohorts(q *pane.Query, outline *pane.Outline, box *timebox.Box, regions ...Region) reading.Cohorts {
 	c := pane.GetCounter()
 	defer c.Release()
@@ -123,7 +124,7 @@ func (s *Store) Count(q *pane.Query, outline *pane.Outline, r Region) sketch.Tot
 	return s.CountAlone(c, q, outline, nil, r)
 }
 
-// HasAny reports whether Count would find any. It is quick if there are many.
+// HasAny reports whether Count would find any reading. It is quick if there are many.
 func (s *Store) HasAny(q *pane.Query, outline *pane.Outline, r Region) bool {
 	const few = 2 // seconds of arrival
 	r = s.narrowed(r)

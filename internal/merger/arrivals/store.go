@@ -38,7 +38,7 @@ type Collector interface {
 	Abandon()
 }
 
-// A Store holds consecutive seconds of arrival. It starts with none. Its methods that only read may be called in parallel.
+// A Store holds the delayed readings of consecutive seconds of arrival. It starts empty. Methods that only read may be called in parallel.
 type Store struct {
 	Config
 	first   reading.Second
@@ -46,7 +46,7 @@ type Store struct {
 	bytes   int
 	joining bool // a block is being made
 
-	wanted   []bool           // by patch; the readings of the others are dropped
+	wanted   []bool           // by patch; the readings of unwanted patches are dropped
 	heldFrom []reading.Second // by patch: none of its readings has been dropped from this second of arrival on
 }
 
@@ -75,7 +75,7 @@ func New(c Config) *Store {
 	return &Store{Config: c, wanted: make([]bool, c.Tiling.Patches()), heldFrom: make([]reading.Second, c.Tiling.Patches())}
 }
 
-// First is the oldest second that the store holds, unless it holds none.
+// First returns the oldest second that the store holds. It means nothing while the store is empty.
 func (s *Store) First() reading.Second { return s.first }
 
 // Size is about the memory that the readings take.
@@ -133,7 +133,8 @@ func (s *Store) OpenNew(now node.Now) {
 	}
 }
 
-// Forget drops the seconds before one, and the old readings of those before another. If it drops all, it collects no more.
+// Forget drops the seconds of arrival before before, and the old readings of the seconds
+// before oldBefore. If no second is left, the store stops collecting.
 func (s *Store) Forget(before, oldBefore reading.Second) {
 	s.drop(before)
 	if len(s.seconds) == 0 {
@@ -220,7 +221,7 @@ func (s *Store) Collect(all bool) (changed bool) {
 	return changed
 }
 
-// byPatch sorts shares into the wanted patches, and gives the second those if it has none.
+// byPatch sorts shares into the wanted patches. It allocates the second's patches if needed.
 func (s *Store) byPatch(a *second, delayed []pane.Delayed) [][]*frame.Share {
 	if len(delayed) > 0 && a.patches == nil {
 		a.patches = make([]patch, s.Tiling.Patches())

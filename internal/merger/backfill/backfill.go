@@ -66,7 +66,7 @@ type Scheduler struct {
 	config Config
 
 	requests []request
-	crowds   map[crowdKey]*task     // those in scan that nothing has been done for, so that more queries can join them
+	crowds   map[crowdKey]*task     // tasks in scan that have not started, so that more queries can join them
 	tasks    map[*query.State]*task // of one query; each is in single or in scan
 	single   []*task
 	scan     []*task // in order of key
@@ -122,8 +122,8 @@ func (b *Scheduler) Built(p *pending.Span) {
 	}
 }
 
-// Advance opens as many ranges as the limits allow, and reports whether it opened any.
-// Unless tick is set, it does nothing if nothing has changed. With wait it opens none, since more queries are about to come.
+// Advance opens as many ranges as the limits allow, and reports whether it opened any. Unless tick is set, it does
+// nothing if nothing has changed. With wait set it opens no range, since more queries are about to come.
 func (b *Scheduler) Advance(now node.Now, tick, wait bool, oldestRetained reading.Second) (opened bool) {
 	if !b.changed && !tick || len(b.requests)+len(b.single)+len(b.scan) == 0 {
 		return false
@@ -348,7 +348,7 @@ func (b *Scheduler) overlap(tasks []*task) bool {
 	return 2*longest*max(all.Homes(), b.bytesPerSecond(all)*rangeSeconds/fetch.WideReplyBytes) < singly
 }
 
-// footprint returns the cells needed by those of the tasks that may take part in a range that ends at to.
+// footprint returns the cells needed by the tasks that may take part in a range that ends at to.
 func (b *Scheduler) footprint(tasks []*task, to reading.Second) coverage.Footprint {
 	var footprints []coverage.Footprint
 	for _, t := range tasks {

@@ -151,7 +151,7 @@ func (r Review) update(now reading.Second, short bool) {
 	}
 	r.reviewed = now
 	r.noteGrowth(now)
-	// One that grew after it was established does not become so again while others lack room, or it would then take theirs.
+	// A query that grew after it was established does not become established again while others lack room, or it would take their room.
 	if short && r.class == grown && r.grew > r.since+NewcomerSeconds {
 		r.grew = max(r.grew, now-NewcomerSeconds+1)
 	}

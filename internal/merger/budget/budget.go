@@ -27,8 +27,8 @@ import (
 )
 
 const (
-	// Of each second on each core, all queries together may take allSpan, and the prompt ones promptSpan.
-	// The rest is for receiving frames, collecting garbage and work on the past.
+	// Of each second on each core, all queries together may take allSpan, and the prompt queries
+	// promptSpan. The rest is for receiving frames, collecting garbage and work on the past.
 	allSpan    = 500 * time.Millisecond
 	promptSpan = 120 * time.Millisecond
 	// A query that takes less than this is always prompt, since deferring it would cost more than building it.
@@ -54,13 +54,13 @@ type Scheduler struct {
 	mostLent, lent int // bytes; see overlap.go
 }
 
-// A Decision has changed how a query is served. The merger must empty one that it has suspended, and fill one that it has resumed.
+// A Decision is a change in how a query is served. The merger must then empty a query that was suspended, and backfill a query that was resumed.
 type Decision struct {
 	*Account
 	Was answer.Service
 }
 
-// New returns a scheduler for so many cores, and so many bytes for queries.
+// New returns a scheduler that shares out the given cores and bytes among queries.
 func New(cores float64, bytes int) *Scheduler {
 	onAllCores := func(span time.Duration) time.Duration { return time.Duration(cores * float64(span)) }
 	s := &Scheduler{promptWork: onAllCores(promptSpan)}
@@ -140,8 +140,8 @@ func (s *Scheduler) Watches(a *Account) bool {
 	return a.service == answer.Deferred || a.StandsBy() || a.work > smallWork/4 || !s.isSmall(a.demand())
 }
 
-// Plan decides afresh how some queries are served. It is called once a second, with all that it Watches and any of the others.
-// Those that are left out keep their place ahead of the rest of their class.
+// Plan decides afresh how some queries are served. It is called once a second, with every query that Watches names,
+// and any others. Queries that are left out keep their place ahead of the rest of their class.
 func (s *Scheduler) Plan(now reading.Second, queries []Review) (decisions []Decision) {
 	s.established = nil
 	for _, q := range queries {
@@ -151,12 +151,12 @@ func (s *Scheduler) Plan(now reading.Second, queries []Review) (decisions []Deci
 			s.established = append(s.established, q.key)
 		}
 	}
-	// This is remembered, because the needs of those that are then suspended are soon underestimated.
+	// overflowed is remembered, because the needs of the queries that are then suspended are soon underestimated.
 	s.overflowed = s.inheritedQueries > 0 && (s.overflowed || s.inherited.plus(load{bytes: s.fixed}).exceeds(s.capacity))
 	s.updateLoan(now)
 
 	crowded := s.used().exceeds(s.capacity.roomIn(s.capacity))
-	settled := s.served // of those that need not compete for their place
+	settled := s.served // the load of the queries that need not compete for their place
 	var competing []Review
 	kept := make([]*Account, 0, len(queries))
 	for _, q := range queries {
@@ -211,7 +211,7 @@ func (s *Scheduler) Plan(now reading.Second, queries []Review) (decisions []Deci
 // Established returns the keys of the large queries that had been served for a while at the last plan.
 func (s *Scheduler) Established() []uint64 { return s.established }
 
-// ranked sorts queries by class, and then the cheapest first. Of those that have grown, the oldest come first.
+// ranked sorts queries by class, and then the cheapest first. Among queries that have grown, the oldest come first.
 func (s *Scheduler) ranked(queries []Review) []Review {
 	rank := func(q Review) float64 {
 		if q.class == grown {

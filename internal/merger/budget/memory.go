@@ -8,12 +8,12 @@ import (
 
 // memory is a query's bytes.
 type memory struct {
-	held     int // now, besides the fixed ones
-	needed   int // likewise when its window is full, if the traffic stays as it is
-	lasting  int // likewise without the windows that it is behind with, as of when it was last served
-	reserved int // likewise, that no other query can take
-	indexes  int // of those needed
-	fixed    int // that it holds even when suspended
+	held     int // held now, not counting fixed
+	needed   int // to be held when its window is full, if the traffic stays as it is
+	lasting  int // needed, without the windows that it is behind with, as of when it was last served
+	reserved int // set aside for it, so that no other query can take them
+	indexes  int // the part of needed that is for indexes
+	fixed    int // held even while it is suspended
 	room     *room
 }
 
@@ -28,7 +28,7 @@ func (a *Account) Weighed(held, whenFull int) {
 	}
 }
 
-// Held is the first of those.
+// Held returns the bytes that the query holds now, not counting its fixed bytes.
 func (m *memory) Held() int { return m.held }
 
 // room is the bytes that no query has reserved. Queries take from it in parallel.

@@ -27,7 +27,7 @@ func (m *meter) Heavy() bool { return m.work > limits.HeavyWork }
 // Usual is the longest of the recent samples, or 0 if there has been none.
 func (m *meter) Usual() time.Duration { return max(m.samples[0], m.samples[1], m.samples[2]) }
 
-// Charge adds some time to that of the seconds which are being built.
+// Charge adds to the time that the query has spent on the seconds being built.
 func (m *meter) Charge(d time.Duration) { m.spent += d }
 
 // Built notes that some of a range of seconds was built, and has been charged for.

@@ -29,7 +29,7 @@ func (s *Scheduler) updateLoan(now reading.Second) {
 // Cramped reports whether the last plan had no memory for some query of a newer layout.
 func (s *Scheduler) Cramped() bool { return s.cramped }
 
-// HandOver suspends a query's copy in an older layout until it is taken back, and gives its standing to that in a newer one.
+// HandOver suspends a query's copy in an older layout until it is taken back, and passes its seniority and class to the copy in the newer layout.
 func (s *Scheduler) HandOver(older, newer *Account) Decision {
 	newer.since, newer.class = min(older.since, newer.since), min(older.class, newer.class)
 	s.SetRedundant(newer, false)

@@ -36,7 +36,7 @@ const (
 	methods
 )
 
-// With more queries than this, it is cheaper to build tiles that they share.
+// With more than maxSeparateQueries queries, it is cheaper to build tiles that they share.
 const maxSeparateQueries = 4
 
 // Background builds all but the live seconds: spans of many seconds, backfill, data that came late, and the seconds of deferred queries.
@@ -211,7 +211,7 @@ func (b *Background) startJob(now node.Now, m method) bool {
 	return true
 }
 
-// takePieces removes those of the next job from the queue.
+// takePieces removes the next job's pieces from the queue.
 func (b *Background) takePieces(m method) (pieces []piece) {
 	queries := 0
 	b.queue = slices.DeleteFunc(b.queue, func(p piece) bool {
@@ -236,8 +236,8 @@ func (b *Background) takePieces(m method) (pieces []piece) {
 	return pieces
 }
 
-// leaveOut marks the queries to skip in a piece: those that no longer need its span or have become heavy, or all if it has waited too long.
-// It does not look at the queries of a new span, since answers would wait for that, and nearly all need it.
+// leaveOut marks the queries to skip in a piece: queries that no longer need its span or have become heavy, or all queries if the piece has waited too
+// long. It does not check the queries of a new span, since answers would wait for the check, and nearly all queries need a new span.
 func (b *Background) leaveOut(now node.Now, p piece) {
 	patience := maxWait + time.Duration(p.Pending.Cadence-1)*time.Second/2
 	expired := (p.Pending.Deferred || p.method == stepped) && now.Mono-p.queued > patience

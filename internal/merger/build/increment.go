@@ -118,7 +118,7 @@ func (in *Increment) findMissing(workers int) {
 	})
 }
 
-// prepare reads from the queries what building needs, and marks those that are to be left out.
+// prepare copies from the queries what building needs, and marks the queries that are to be left out.
 func (in *Increment) prepare(workers int, leaves func(*query.State) bool) {
 	parallel.Each(workers, len(in.Queries), func(i int) {
 		q, r := in.Queries[i], &in.Results[i]

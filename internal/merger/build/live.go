@@ -20,10 +20,10 @@ const (
 	typicalReadings = 100
 	// A map with more cells than this is mostly empty.
 	mostBusyCells = 20_000
-	// readingBytes is about the memory that a builder needs for each.
+	// readingBytes is about the memory that a builder needs for each reading.
 	readingBytes = 42
-	// slack is by how much new queries, and those that have become slower, may delay a live build.
-	// One that is ahead of the seal has more, since answers do not wait for it yet.
+	// slack is by how much new queries, and queries that have become slower, may delay a live build.
+	// A build ahead of the seal gets earlySlack, since answers do not wait for it yet.
 	slack, earlySlack = 25 * time.Millisecond, 80 * time.Millisecond
 )
 
@@ -76,8 +76,8 @@ func (l *Live) Recycle(in *Increment) {
 	in.Results = nil
 }
 
-// buildBeside builds a prepared increment, and meanwhile does some work that may change its queries.
-// Each has phases that few goroutines can share, and the other fills those.
+// buildBeside builds a prepared increment in parallel with work, which may change the increment's queries. Each of
+// the two has phases that few goroutines can share, and the other fills the idle cores then.
 func (l *Live) buildBeside(in *Increment, work func()) {
 	parallel.For(l.config.Workers, 2, func(i int) {
 		if i == 0 {
@@ -143,7 +143,7 @@ func (l *Live) BuildLast(early *Increment, shares [][]frame.Share) {
 	l.Recycle(in)
 }
 
-// countAhead gives the queries their speculative panes. Of those whose windows need more memory, the oldest get the room.
+// countAhead gives the queries their speculative panes. Among queries whose windows need more memory, the oldest get the room.
 func (l *Live) countAhead(s reading.Second, in *Increment) {
 	growing := make([][]int, parallel.Chunks(len(in.Queries)))
 	stopwatches := make([]timebox.Clock, len(growing))

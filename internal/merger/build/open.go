@@ -14,14 +14,14 @@ import (
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
-// A Stepper moves on the open readings of the queries that count those (see package query).
+// A Stepper advances the queries that hold delayed readings open, as exact counts, by one second of arrival at a time (see package query).
 type Stepper struct {
 	Config
 	Store *arrivals.Store
-	// A query to which fewer readings than this arrive in a second is better served by filing.
+	// A query that gets fewer than Sparse delayed readings a second is better served by filing them in panes.
 	Sparse int
 
-	piles []*pane.Pile // their memory is used again
+	piles []*pane.Pile // kept so that their memory is reused
 }
 
 // mostPiles are loaded at a time. With fewer, workers would more often wait for each other.
@@ -40,7 +40,7 @@ type part = [2]arrivals.Region
 // sharedClass is how many queries make it worthwhile to share a pile.
 const sharedClass = 8
 
-// classes returns the steps that some queries can take now and that wanted is true of, those of the newest seconds first.
+// classes groups the queries by the step that each can take next, leaving out steps that wanted rejects. The newest seconds' steps come first.
 func (s *Stepper) classes(queries []*query.State, newest reading.Second, wanted func(*query.State, query.Step) bool) (classes []*class) {
 	byStep := map[query.Step]*class{}
 	for i, q := range queries {
@@ -67,8 +67,8 @@ func (s *Stepper) StepLive(queries []*query.State, newest, arrival reading.Secon
 	}), newest)
 }
 
-// CatchUp takes one further step for as many queries as a live second can wait for, and returns those that could take one.
-// With prepare, that includes the queries that are not behind.
+// CatchUp takes one further step for as many queries as a live second can wait for, and returns all
+// queries that had a step to take. With prepare, queries that are not behind are included.
 func (s *Stepper) CatchUp(queries []*query.State, newest reading.Second, prepare bool) (able []*query.State) {
 	const workPerWorker, leastWork = 5 * time.Millisecond, 50 * time.Microsecond
 	classes := s.classes(queries, newest, func(q *query.State, step query.Step) bool {
@@ -187,7 +187,7 @@ func (s *Stepper) takeEach(c *class, live bool) {
 	}
 }
 
-// PatchesOf returns, in order, those of some open queries, and whether any of them reads attributes.
+// PatchesOf returns, in order, the patches that some open queries touch, and whether any of the queries reads attributes.
 func PatchesOf(t *pane.Tiling, queries []*query.State) (patches []pane.Patch, attributes bool) {
 	if len(queries) == 1 {
 		return queries[0].Patches(), queries[0].ReadsAttributes()

@@ -134,7 +134,7 @@ func (b *Binner) run(j *binJob) {
 	}
 }
 
-// binsOfOld returns the starts of the bins that the old readings are of, and the number of those.
+// binsOfOld returns the starts of the bins to which the old readings belong, and the number of old readings.
 func (j *binJob) binsOfOld(old []pane.Delayed, length reading.Second) (starts []reading.Second, readings int) {
 	var seen [math.MaxUint16 + 1]bool // by age at the job's end
 	for _, d := range old {

@@ -47,7 +47,7 @@ func (b *Background) arrange(now node.Now, in *Increment) {
 		m = stepped
 	}
 	in.atOnce = min(neighbours, fewNeighbours+len(in.Queries)*neighbourBytes/(1+in.Bytes))
-	if len(in.Queries) <= in.atOnce { // its one job does that
+	if len(in.Queries) <= in.atOnce { // a single job does the sorting itself
 		b.insert(piece{in, m, 0, now.Mono})
 		return
 	}

@@ -310,8 +310,7 @@ func (c *Coverage) Awaits(test func(city.StationID) bool) bool {
 	return false
 }
 
-// appendResponsible appends the groups that should have sent some slots of a cell: those to which they were
-// transferred, and otherwise the home.
+// appendResponsible appends the groups that should have sent a cell's missing slots: the borrowers of lent slots, and the home for the rest.
 func (c *Coverage) appendResponsible(groups []city.StationID, cell grid.Cell, missing reading.Slots, homes ...city.StationID) []city.StationID {
 	atHome := missing
 	for _, t := range c.transfersOf(cell) {

@@ -18,7 +18,7 @@ func (c *Coverage) candidates(home int) ownership.Candidates {
 	return c.homes.At(c.territory.homes[home], c.second)
 }
 
-// shardsAt returns the indexes of the shards of which a group may be the home. It may leave out those of which nothing is missing.
+// shardsAt returns the indexes of the shards of which a group may be the home. It may leave out shards of which nothing is missing.
 func (c *Coverage) shardsAt(group city.GroupID) []int {
 	if len(c.homes) == 0 {
 		if home, ok := c.territory.index[group]; ok {
@@ -88,7 +88,7 @@ func (c *Coverage) Frameless(group city.GroupID) frame.Frame {
 	return c.emptyFrame(group, empty, func(cell grid.Cell) reading.Slots { return c.Transferred(cell, group) })
 }
 
-// Homeless notes which moving shards a frame does not have. It returns a frame of empty shares for those that no other group can have either.
+// Homeless notes which moving shards a frame does not have. It returns a frame of empty shares for the shards that no other group can have either.
 func (c *Coverage) Homeless(f *frame.Frame) frame.Frame {
 	var empty []city.ShardID
 	for _, home := range c.shardsAt(f.Group) {

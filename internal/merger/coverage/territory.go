@@ -96,7 +96,7 @@ type homePart struct {
 	whole  bool    // all the home's cells lie wholly in the area
 }
 
-// Footprint returns the cells of the territory that an area touches. The cover lists those of the whole city.
+// Footprint returns the cells of the territory that an area touches, given the area's cover of the whole city.
 func (t *Territory) Footprint(cover *area.Cover) Footprint {
 	parts := map[int]*homePart{}
 	for _, span := range cover.Spans() {
@@ -129,7 +129,8 @@ func (t *Territory) Footprint(cover *area.Cover) Footprint {
 // Everything returns all the cells of the territory.
 func (t *Territory) Everything() Footprint { return t.homesWhere(func(int) bool { return true }) }
 
-// Some returns those of some cells, which are in order, that have one of the Homes. Nil stands for all.
+// Some returns the footprint of the given cells, which must be in order, that belong
+// to one of the territory's homes. Nil stands for all the home's cells.
 func (t *Territory) Some(home city.StationID, cells []grid.Cell) (f Footprint) {
 	own := t.CellsOf(home)
 	if cells != nil {

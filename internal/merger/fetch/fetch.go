@@ -59,10 +59,10 @@ const (
 
 // A scheduler holds the queues of one priority.
 type scheduler struct {
-	busy          []*queue // those with requests, the least recently served first
+	busy          []*queue // the queues with requests, the least recently served first
 	flights       int
-	narrowFlights int  // those that cross a narrow link
-	idleFlights   int  // of those, the ones that will probably get no reply
+	narrowFlights int  // the fetches in flight that cross a narrow link
+	idleFlights   int  // the narrowFlights that will probably get no reply
 	dirty         bool // something has changed since the queues were last served
 }
 
@@ -208,7 +208,7 @@ func (f *Fetcher) serve(now node.Now, s *scheduler, open bool) {
 	s.busy = append(kept, served...)
 }
 
-// launch sends one fetch to the next member in turn, for the most urgent request and for those of adjacent seconds.
+// launch sends one fetch to the next member in turn, for the most urgent request and for the requests of adjacent seconds.
 func (f *Fetcher) launch(now node.Now, q *queue) bool {
 	f.prune(now, q)
 	requests, next := q.choose(now)
@@ -260,7 +260,7 @@ func (f *Fetcher) Holders(id city.StationID) []city.StationID {
 	return slices.Concat(f.view.Groups[id].Members, f.view.Groups[id].Leaving)
 }
 
-// prune drops the requests that are done, and gives Bulk priority to those that have failed for a while.
+// prune drops the requests that are done, and lowers requests that have failed for a while to Bulk priority.
 func (f *Fetcher) prune(now node.Now, q *queue) {
 	q.requests = slices.DeleteFunc(q.requests, func(r *pending) bool {
 		if len(r.MissingFrom(q.group.id)) == 0 {

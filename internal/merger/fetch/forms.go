@@ -11,9 +11,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A merger subscribes to each group in the form that the plan gives, unless the group's frames keep waiting for room
-// in its send window. It then takes the next smaller form. If many groups do, their link is shared, and all take that form:
-// those whose frames are first in its queue are as much the cause as those that wait.
+// A merger subscribes to each group's frames in the form that the plan gives, unless the frames keep waiting for room in the group's send
+// window. The merger then takes the next smaller form. If many groups' frames wait, the link that they share is the cause, and all groups
+// take the smaller form: the groups whose frames are first in the link's queue fill it as much as the groups that wait.
 
 const (
 	// After a change of form, the frames that have queued up take this long to drain.
@@ -25,11 +25,11 @@ const (
 	busyWait = 300 * time.Millisecond
 )
 
-// forms is the state of those choices that belongs to no one group.
+// forms is the part of the choice of forms that belongs to no single group.
 type forms struct {
 	busyUntil time.Duration
 	positions bool     // see NeedPositions
-	narrowed  []*group // those that have left the plain form since Narrowed was called
+	narrowed  []*group // the groups that have left the plain form since Narrowed was called
 }
 
 // A step is a change to a smaller form, made because frames kept waiting.

@@ -7,8 +7,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// Live frames wait behind any replies that are in the link's queue. So fetches have a window too: there
-// are only so many under way, each for only so many bytes. Their rate is then whatever the link has left.
+// Live frames wait behind any replies to fetches that are in the link's queue. So fetches have a window too: both their
+// number in flight and the bytes of each are limited. Their rate is then whatever the link has left.
 
 const (
 	// Of history, a priority has at most this many fetches under way. A group has at most one of each priority, or two in bulk.
@@ -24,11 +24,11 @@ const (
 	drainGap = 400 * time.Millisecond
 )
 
-// few reports whether so many groups are a small part of all. Their trouble is then taken to be their own, and not a shared link's.
+// few reports whether a number of groups is a small part of all groups. Their trouble is then taken to be their own, and not a shared link's.
 func (f *Fetcher) few(groups int) bool { return groups <= 2+f.count/25 }
 
-// reviewRoom leaves each priority only one fetch while many groups' live frames are held up, since those come first.
-// Their stations say so, or they have just gone silent, and what they say may be held up too.
+// reviewRoom allows each priority only one fetch while many groups' live frames are held up, since live frames come first. A group
+// counts as held up if its station says so, or if it has just gone silent, since its message may be held up too.
 func (f *Fetcher) reviewRoom(now node.Now) {
 	waiting := 0
 	for _, g := range f.groups {

@@ -132,7 +132,7 @@ func (f *Fetcher) resubscribe(g *group) {
 	}
 }
 
-// regroup works out each member's subscription. Those that did not change are not sent early.
+// regroup works out each member's subscription. A subscription that has not changed is not sent again early.
 func (f *Fetcher) regroup(now node.Now) {
 	old, oldByName := f.members, f.byName
 	f.subscriptions = subscriptions{byName: map[string]*member{}}

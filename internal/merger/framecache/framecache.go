@@ -72,7 +72,7 @@ func (k *entry) size() int {
 }
 
 const (
-	// So much is kept whether or not it is read. That is a few seconds of a large city, and minutes of a small one.
+	// keptUnread bytes of frames are kept whether or not they are read: a few seconds of a large city, and minutes of a small city.
 	keptUnread = 48 << 20
 	// How far back a read went is remembered for at least this many seconds, and at most twice as many.
 	reachLasts = 3600

@@ -21,8 +21,8 @@ const (
 // A remake makes some bins of arrival that no standing query has written. It counts masked seconds too, since history applies masks when it is read.
 type remake struct {
 	until   reading.Second
-	near    []city.ShardID           // if set, only the segments near these are made
-	regions map[string]*tally.Region // of those, by version
+	near    []city.ShardID           // if set, only the segments near these shards are made
+	regions map[string]*tally.Region // the regions near those shards, by version of the network
 }
 
 // passBin moves on to the next bin.

@@ -23,13 +23,13 @@ func (g gap) with(other gap) gap {
 	return gap{g.kinds | other.kinds, g.masked || other.masked, city.Union(g.groups, other.groups)}
 }
 
-// secondGaps are those of one second of a read. Mostly a whole shard is missing, and that costs nothing for each cell.
+// secondGaps is what is missing in one second of a read. Usually a whole shard is missing, which takes no entry for each cell.
 type secondGaps struct {
 	everywhere gap
 	besides    map[grid.Cell]gap
 }
 
-// gapsOf returns those of a read's block, by second. It is nil if there are none.
+// gapsOf returns, by second, what is missing from a read's block, or nil if nothing is.
 func gapsOf(c *city.City, r *read, b *past.Block, masks map[city.StationID]view.Masks) (gaps []secondGaps) {
 	add := func(notes []past.Note, masked bool) {
 		for _, n := range notes {

@@ -42,8 +42,8 @@ type ledger struct {
 
 // An attempt is how a missing bin has fared.
 type attempt struct {
-	lacking []city.ShardID // the store has the segments that are not near these; nil if it is not known to have any
-	needs   []city.ShardID // the shards that those near them need
+	lacking []city.ShardID // the store has the segments that are not near these shards; nil if it is not known to have any
+	needs   []city.ShardID // the shards that the lacking segments need
 	at      reading.Second
 	futile  int // tries in a row after which nothing more could come
 	givenUp bool
@@ -187,7 +187,7 @@ func (t *Territory) compare(l *ledger, from, to reading.Second, removed bool) {
 		if !t.stored.HasSome(key, bin, t.Place) {
 			a.lacking = nil
 		}
-		// What the archive has, gateways make from that.
+		// If the archive has the bin's readings, gateways make the bin from the archive.
 		archived := t.View.Cluster.Archives(bin)
 		if !a.givenUp && expired && (archived || a.futile >= triesToGiveUp) {
 			a.givenUp = true

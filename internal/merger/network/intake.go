@@ -25,7 +25,8 @@ const (
 	readsAtOnce = 16
 )
 
-// kinds are some of a cell's readings of one second of arrival. Only its home has the delayed ones, and borrowers may have punctual ones.
+// kinds says which of a cell's readings in one second of arrival are meant: punctual, delayed or
+// both. Only the cell's home has delayed readings, while borrowers may have punctual ones.
 type kinds uint8
 
 const (
@@ -86,10 +87,10 @@ type shard struct {
 
 	gaps      []*read // for the next pass
 	nextPass  time.Duration
-	pastFails bool // the last read of its past got nothing, so nobody waits for the others
+	pastFails bool // the last read of its past got nothing, so nobody waits for its other reads
 }
 
-// reads yields all of the shard's, with the seconds that are not opened yet as one more.
+// reads yields all of the shard's reads. The seconds that are not opened yet count as one more read.
 func (s *shard) reads(yield func(*read) bool) {
 	for i := range s.lanes {
 		if current := s.lanes[i].current; current != nil && !yield(current) {
@@ -157,7 +158,7 @@ func (t *Territory) subscribe(added []*series) {
 	}
 }
 
-// unsubscribe takes the series that have ended from the shards, and drops those that nobody needs.
+// unsubscribe removes the series that have ended from the shards, and drops shards that no series needs.
 func (t *Territory) unsubscribe() {
 	t.shards = slices.DeleteFunc(t.shards, func(s *shard) bool {
 		s.series = slices.DeleteFunc(slices.Clone(s.series), func(one *series) bool { return one.ended })
@@ -267,7 +268,7 @@ func (t *Territory) receive(s *shard, lane int, result source.Result) {
 	t.uncountedBytes += a.bytes
 }
 
-// counted replaces the read of an arrival by those of what its block lacked.
+// counted ends the read of a block that has been counted, and queues new reads for what the block lacked.
 func (t *Territory) counted(now node.Now, a *arrival, lacking []*read) {
 	s := a.shard
 	s.lanes[a.lane].current = nil

@@ -15,7 +15,7 @@ import (
 const (
 	jobRowBytes   = 600 << 10 // of blocks that it matches
 	jobPieceBytes = 1 << 20   // of sources that it sums
-	bytesPerPiece = 4 << 10   // what a piece costs by itself, in those
+	bytesPerPiece = 4 << 10   // the fixed cost of a piece, in bytes of sources
 
 	jobTime = 10 * time.Millisecond
 	// The main loop starts the jobs. When other queries keep it busy, each is longer by up to this factor, or the free cores would stand idle.
@@ -35,7 +35,7 @@ type task struct {
 	next, finished int  // pieces
 }
 
-// piece returns the one that is worked on after so many others.
+// piece returns the index of the piece that is worked on after the given number of others.
 func (k *task) piece(after int) int {
 	if k.backward {
 		return k.pieces - 1 - after

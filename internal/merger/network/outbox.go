@@ -41,7 +41,7 @@ type subscriber struct {
 	until   time.Duration
 
 	fresh, older []*keptPiece // yet to be sent; the older ones were made before it subscribed
-	sent, again  []sentPiece  // those that are under way, and those whose acknowledgement is overdue
+	sent, again  []sentPiece  // pieces in flight, and pieces whose acknowledgement is overdue
 	underWay     int          // bytes
 }
 
@@ -57,7 +57,7 @@ func NewOutbox(env node.Env, run uint64, limit int) *Outbox {
 	return &Outbox{env: env, run: run, limit: limit}
 }
 
-// SetMaskChanges says how many changes of masks the pieces from now on obey. The view has those.
+// SetMaskChanges says how many changes of masks the pieces obey from now on. The view must have those changes.
 func (o *Outbox) SetMaskChanges(changes int, v *view.View) {
 	if changes != o.maskChanges {
 		o.maskChanges, o.masked = changes, v.Masked()

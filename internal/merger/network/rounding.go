@@ -22,7 +22,7 @@ const (
 	// The runs of steps that have not settled may have this many bytes for each segment.
 	runBytesPerSegment = 256
 	leastRunBytes      = 128 << 10
-	// With fewer bytes than these, a block would be larger than its runs.
+	// With fewer bytes than the following, a block would be larger than its runs.
 	blockBytesPerSegment = 16
 	leastBlockBytes      = 16 << 10
 
@@ -98,7 +98,8 @@ func runsAmong(lots []*tally.Lot) []*tally.Lot {
 	return slices.DeleteFunc(slices.Clone(lots), func(l *tally.Lot) bool { return l.Run == nil })
 }
 
-// smallRunsAmong returns some runs to be joined, if there are too many. It leaves out any that is much larger than the others, so no reading is copied often.
+// smallRunsAmong returns some runs to be joined, if there are too many. It leaves out any run
+// that is much larger than the others, so that no reading is copied often.
 func smallRunsAmong(lots []*tally.Lot) []*tally.Lot {
 	if len(lots) <= mostLoose {
 		return nil

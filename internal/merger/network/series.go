@@ -35,7 +35,7 @@ type class struct {
 	loose, firm []*tally.Lot
 }
 
-// A windowSum stands for all lots of a window: the first is the sum of those that it had, and the others came later.
+// A windowSum stands for all lots of a window: the first lot is the sum of the lots that the window had when it was summed, and the rest came later.
 type windowSum struct {
 	end  reading.Second
 	lots []*tally.Lot
@@ -43,7 +43,7 @@ type windowSum struct {
 
 func (s *series) pieces() int { return table.Pieces(s.region.Segments) }
 
-// counter returns one that sorts readings by the first window that counts them, and by their bins. Any goroutine may use it.
+// counter returns a Counter that sorts readings by the first window that counts them, and by their bins. Any goroutine may use it.
 func (s *series) counter(binLength reading.Second) *tally.Counter {
 	q, from, until := s.query, s.from, s.until
 	window, refresh, answers, records := reading.Second(q.Window), reading.Second(q.Refresh), q.remake == nil, q.bin != 0
@@ -112,7 +112,7 @@ func (s *series) add(lots []*tally.Lot) {
 	}
 }
 
-// forget drops what only the windows and bins that the query has passed needed, and joins the classes that only those told apart.
+// forget drops the readings that only past windows and bins needed, and joins the classes that only past windows and bins told apart.
 func (s *series) forget() {
 	q := s.query
 	if s.sortedTo == q.end && s.binnedTo == q.bin {
@@ -137,7 +137,7 @@ func sizeOf(lots []*tally.Lot) (bytes int) {
 	return bytes
 }
 
-// lotsOf returns those of the classes that a test chooses.
+// lotsOf returns the lots of the classes that pass a test.
 func (s *series) lotsOf(test func(tally.Key) bool) (lots []*tally.Lot) {
 	for _, c := range s.classes {
 		if test(c.Key) {

@@ -43,8 +43,8 @@ type Config struct {
 	// Follows reports whether this merger is the second of its pair, and the first is alive.
 	Follows func(node.Now) bool
 
-	// These are the rules of all of a merger's queries.
-	// Deadline is when a window with some cut-off is answered though it is incomplete, if its readings have been sought since some time.
+	// Deadline and OldestEnd apply the same rules as for the merger's other queries. Deadline returns when a window with the
+	// given cut-off is answered although it is incomplete, if its readings have been sought since the given time.
 	Deadline func(q *view.Spec, cutoff reading.Second, since int64, behind bool) int64
 	// OldestEnd is the end of the oldest window that a gateway may still wait for.
 	OldestEnd func(q *view.Spec, newest reading.Second) reading.Second
@@ -203,7 +203,7 @@ func (t *Territory) newQueries() (added []*query) {
 	return added
 }
 
-// versionsOf returns those that a query's windows and bins still need, oldest first.
+// versionsOf returns the versions of the network that a query's windows and bins still need, oldest first.
 func (t *Territory) versionsOf(q *query) []view.NetworkVersion {
 	if q.suspended() {
 		return nil
@@ -306,7 +306,7 @@ func (t *Territory) tend(q *query) {
 // Idle reports whether Advance has nothing to do.
 func (t *Territory) Idle() bool { return t.started && !t.changed && len(t.queries)+len(t.ledgers) == 0 }
 
-// Accounts yields those of the queries, and whether each is a standing one.
+// Accounts yields each query's account, and whether the query is a standing query and not a remake.
 func (t *Territory) Accounts(yield func(_ *budget.Account, standing bool) bool) {
 	for _, q := range t.queries {
 		if !yield(&q.account, q.remake == nil) {
@@ -330,7 +330,7 @@ func (t *Territory) NeedsChanged() (changed bool) {
 	return changed
 }
 
-// AddProgress counts the queries, and those that could not answer yet for lack of a map or of their past.
+// AddProgress counts the queries, and the queries that could not answer yet for lack of a map or of their past readings.
 func (t *Territory) AddProgress(p *wire.LayoutProgress) {
 	p.Queries += len(t.rows)
 	p.Backfilling += len(t.rows)

@@ -27,8 +27,8 @@ type Book struct {
 
 // needs are the queries that touch one home.
 type needs struct {
-	partial []*query.State  // those that need only some of its readings, in order of key
-	bounds  map[float64]int // how many of the others have each bound
+	partial []*query.State  // the queries that need only some of the home's readings, in order of key
+	bounds  map[float64]int // how many of the other queries have each error bound
 }
 
 // NewBook returns a book without queries.

@@ -37,7 +37,7 @@ type Outbox struct {
 	newest      reading.Second // that any group has sealed
 	announced   reading.Second // the newest that the gateways have been told of
 	next        []byte         // answers for the next batch
-	last        answer.Packed  // of those
+	last        answer.Packed  // the last answer in next
 	batches     []batch        // oldest first
 	number      uint64         // of the newest batch
 	size, limit int            // bytes
@@ -66,8 +66,7 @@ type subscriber struct {
 	until   time.Duration
 }
 
-// New returns the outbox of a run, whose number must differ from that of every earlier one.
-// It keeps at most limit bytes for replay.
+// New returns the outbox of a run, whose number must differ from every earlier run's. It keeps at most limit bytes for replay.
 func New(env node.Env, run uint64, limit int) *Outbox {
 	return &Outbox{env: env, run: run, limit: limit}
 }
@@ -75,7 +74,7 @@ func New(env node.Env, run uint64, limit int) *Outbox {
 // Sealed notes a second that some group has sealed.
 func (o *Outbox) Sealed(s reading.Second) { o.newest = max(o.newest, s) }
 
-// SetMaskChanges says how many changes of masks the answers from now on obey. The view has those.
+// SetMaskChanges says how many changes of masks the answers obey from now on. The view must have those changes.
 func (o *Outbox) SetMaskChanges(now node.Now, changes int, v *view.View) {
 	if changes != o.masks.changes {
 		o.Flush(now)
@@ -171,7 +170,7 @@ func (o *Outbox) Subscribe(now node.Now, gateway string) {
 	}
 }
 
-// Replay sends a gateway the newest of the batches that it asks for: none, if they are another run's.
+// Replay sends a gateway the newest of the batches that it asks for. If it asks for another run's batches, the reply is empty.
 func (o *Outbox) Replay(gateway string, r *wire.ReplayRequest) {
 	var reply wire.ReplayReply
 	if r.Run == o.run {

@@ -13,9 +13,9 @@ import (
 
 // Some slots are in no frame, and are known to hold no saved reading. They count as empty and unobserved:
 //
-//   - all of a group's, in a second that the coordinators have closed without a frame;
-//   - those that a home has lent, if the borrower's one frame of that second lacks them;
-//   - those of a moving shard, if neither its old home nor its new one has it.
+//   - all of a group's slots, in a second that the coordinators have closed without a frame;
+//   - the slots that a home has lent, if the borrower's one frame of that second lacks them;
+//   - the slots of a moving shard, if neither its old home nor its new one has it.
 
 // FollowHomes asks the groups that the view now names for what is missing.
 func (t *Table) FollowHomes(now node.Now) {

@@ -70,8 +70,8 @@ func (t *Table) takePlain(now node.Now, p *Second, f *framecache.Frame) bool {
 	return t.takeShares(now, p, f, rest) || took
 }
 
-// takePart takes a reduced part only if all the queries can use it. The exception is a live delivery,
-// which suits all but the newest of them. Those find out when it is built, and fetch the second again.
+// takePart takes a part of a frame. A reduced part, which was packed for certain queries, is taken only if all the span's queries can use it. The
+// exception is a live delivery, which suits all but the newest queries. The newest find out when the span is built, and fetch the second again.
 func (t *Table) takePart(now node.Now, p *Second, f *framecache.Frame, part *form.Part) (took bool) {
 	shares := f.Shares[part.First:part.End]
 	switch {
@@ -149,7 +149,7 @@ func (t *Table) finishOffer(now node.Now, p *Second, f *framecache.Frame, took b
 	}
 }
 
-// takeShares keeps runs of some shares, and usually just one, of them all.
+// takeShares keeps the shares that the second still needs, as runs of adjacent shares. Usually one run has them all.
 func (t *Table) takeShares(now node.Now, p *Second, f *framecache.Frame, shares []frame.Share) (took bool) {
 	if p.Coverage.TakeHomes(&f.Frame.Frame, shares) {
 		p.keep(f, shares)

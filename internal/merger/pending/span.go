@@ -32,17 +32,17 @@ import (
 	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
-// A Span is consecutive seconds, of which some queries are still missing data. No window or bin of theirs divides it.
+// A Span is consecutive seconds for which some queries are still missing data. No window or bin of those queries begins or ends inside it.
 type Span struct {
 	From     reading.Second
 	Seconds  []*Second
 	Cadence  reading.Second // its queries'
 	Priority fetch.Priority
 	Deferred bool           // it is a new second of the deferred queries
-	Left     reading.Second // from its end to that of its queries' step, when answers may be due
+	Left     reading.Second // from its end to the end of its queries' step, when answers may be due
 
-	// Queries may include some that do not need it. They are in order of place if it is live, and each leaves
-	// when its data is complete. Spans share such slices, so they are replaced and never changed.
+	// Queries may include queries that do not need the span. They are in order of place if the span is live, and each
+	// leaves when its data is complete. Spans share these slices, so a slice is replaced and never changed.
 	Queries []*query.State
 	Data    Data          // taken since the last build
 	Last    trace.Arrival // of the last frame from which it took anything

@@ -43,7 +43,7 @@ func (q *State) FileAhead(s reading.Second, panes sketch.Aged) {
 	p := q.Local()
 	q.unfileAhead()
 	q.settlePutOff()
-	if len(q.bins.arrived) >= 2*binEvery { // or else an answer would wait for that
+	if len(q.bins.arrived) >= 2*binEvery { // otherwise an answer would have to wait for the binning
 		q.binArrived()
 	}
 	if len(panes) == 0 || !q.Answers() || !q.Slide() || q.step > 1 || s < q.Start() || s >= q.cutoff() || !p.Coverage.At(s).Unknown {

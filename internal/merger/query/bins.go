@@ -33,7 +33,7 @@ type Bin struct {
 	Parts []BinPart // in any order; one without readings or facts may be left out
 }
 
-// A BinPart is those of the readings whose own seconds lie in one bin, which is the bin of arrival or an earlier one.
+// A BinPart is the readings, of one bin of arrival, whose own seconds lie in one bin: either the bin of arrival or an earlier bin.
 type BinPart struct {
 	Start reading.Second
 	Panes []sketch.Pane
@@ -65,12 +65,12 @@ func (b *Bin) Size() int {
 type binning struct {
 	length   reading.Second // of a bin; 0 if the query's own panes make none
 	next     reading.Second // the first second whose punctual readings have not been taken
-	own      BinPart        // those of the bin's seconds before next
-	sumBytes int            // of the first of those panes, if it is a sum; the few after it are mostly in the window too
+	own      BinPart        // the bin's seconds before next
+	sumBytes int            // the size of own's first pane, if it is a sum; the few panes after it are mostly in the window too
 	delayed  []delayedPart  // in order of arrival, and then from the newest bin to the oldest
-	arrived  []Arrived      // complete, and yet to be added to those
+	arrived  []Arrived      // complete seconds of arrival, yet to be added to delayed
 	finished []Bin          // without their delayed readings
-	turn     reading.Second // the last in which panes were added up
+	turn     reading.Second // the last second in which panes were added up
 }
 
 // A delayedPart is the delayed readings of one bin that have arrived in one bin.
@@ -248,7 +248,8 @@ func (q *State) TakeBins(newest reading.Second) []Bin {
 	return finished
 }
 
-// addDelayed moves into a finished bin the delayed readings that arrived in it. Those of earlier bins, which were given up, are dropped.
+// addDelayed moves into a finished bin the delayed readings that arrived during it.
+// Readings that arrived during earlier bins, which were given up, are dropped.
 func (q *State) addDelayed(bin *Bin) {
 	b, n := &q.bins, 0
 	for ; n < len(b.delayed) && b.delayed[n].arrival <= bin.Start; n++ {

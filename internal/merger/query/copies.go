@@ -28,8 +28,8 @@ func (d *delayed) heldBefore() reading.Second {
 	return d.oldestAge
 }
 
-// CopyDelayed returns the local part's delayed readings by their seconds of arrival, and the settled ones.
-// It reports false if they cannot be told apart in that way.
+// CopyDelayed returns the local part's delayed readings for the partner: by second of arrival, except for the
+// settled readings. It reports false if the readings cannot be told apart in that way.
 func (q *State) CopyDelayed() (c *wire.CountedDelayed, ok bool) {
 	p := q.Local()
 	if p.delayed == nil && q.copiedTo == 0 && q.open == nil {
@@ -63,7 +63,8 @@ func (q *State) CopyDelayed() (c *wire.CountedDelayed, ok bool) {
 	return c, d.shedTo <= q.Start() && !slices.ContainsFunc(d.filed, func(f filedSecond) bool { return f.mixed })
 }
 
-// BeginCopy prepares the query for the partner's seconds before one, and takes the settled panes. It returns the first that may be copied, if any.
+// BeginCopy prepares the query to copy the partner's seconds before end, and takes the settled
+// panes. It returns the first second that may be copied, or LastSecond if none may.
 func (q *State) BeginCopy(c *wire.CountedDelayed, end reading.Second) (first reading.Second, _ error) {
 	if c == nil {
 		return q.Oldest(), nil

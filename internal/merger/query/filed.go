@@ -31,11 +31,11 @@ type Arrived = wire.Arrived
 // A filedSecond is the delayed readings of one second or step.
 type filedSecond struct {
 	second  reading.Second
-	settled sketch.Pane // unless it is empty, it has all the young ones
-	panes   sketch.Aged // the others, with their ages rounded down to steps
+	settled sketch.Pane // unless empty, it has all the young delayed readings
+	panes   sketch.Aged // the other readings, with their ages rounded down to steps
 	shed    *observation.Facts
 	sample  answer.Sample // of all the panes; zero until findStop has needed it, and after a change
-	mixed   bool          // one of those has open readings of several ages
+	mixed   bool          // one of the panes has open readings of several ages
 }
 
 // delayed is a part's delayed readings.
@@ -296,10 +296,11 @@ func (d *delayed) place(s reading.Second, near int) int {
 	return i
 }
 
-// settleAround settles the seconds whose last young readings may have been among those of some seconds of arrival, which were just filed.
+// settleAround is called when the seconds of arrival from from to to have been filed. It
+// settles the seconds whose last young readings may have been among them.
 func (q *State) settleAround(p *Part, from, to reading.Second) {
 	reach := pane.SettleAge + q.step
-	if q.width() <= reach || len(p.delayed.filed) == 0 { // They leave first.
+	if q.width() <= reach || len(p.delayed.filed) == 0 { // The seconds leave the window before they would settle.
 		return
 	}
 	for run := range p.Coverage.Runs(from-reach-q.step, min(to+reach, q.cutoff())) {
@@ -355,7 +356,7 @@ func (q *State) removeFiled(d *delayed, f *filedSecond, goes func(age reading.Se
 	f.panes, f.sample = kept, answer.Sample{}
 }
 
-// counted yields all that a window counts of a range of its seconds: each part's punctual readings, and its delayed ones.
+// counted yields every pane that a window counts in a range of its seconds: each part's punctual readings, and its delayed readings.
 func (q *State) counted(from, to reading.Second) iter.Seq2[reading.Second, sketch.Pane] {
 	return func(yield func(reading.Second, sketch.Pane) bool) {
 		for i := range q.Parts {

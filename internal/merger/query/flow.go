@@ -35,7 +35,7 @@ func (q *State) describeFlow(f *answer.Flow) {
 	}
 }
 
-// hasReadings leaves out those that the filter could not judge.
+// hasReadings does not count readings that the filter could not judge.
 func (f *filedSecond) hasReadings() bool {
 	for p := range f.all {
 		if p.Count() > 0 {

@@ -29,7 +29,7 @@ func (q *State) openAccount(newest reading.Second, initial bool) {
 	q.Account = budget.Open(a, newest)
 }
 
-// Weigh brings the account's Held and Needed up to date. Mergers keep within their limit by these, so it must leave out nothing large.
+// Weigh brings the account's Held and Needed up to date. Mergers keep within their memory limit by these figures, so nothing large may be left out.
 func (q *State) Weigh() {
 	rest, lists, panes, steps := q.sum.Size()+q.bins.size(), 0, 0, 0
 	for i := range q.Parts {

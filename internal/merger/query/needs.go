@@ -5,8 +5,8 @@ import (
 	"github.com/gridline/gridline/internal/model/schedule"
 )
 
-// A window needs the frames of its own seconds, and those of the seconds for which it waits, since they may have its delayed readings.
-// Bins need all frames, but only until they have been added up. So does describeLag, also for a query without history.
+// A window needs the frames of its own seconds, and the frames of the seconds that it waits for, since they may have its delayed readings. Bins
+// need all frames, but only until the frames have been added up. So does describeLag, even for a query without history.
 
 // binSlack is for how many seconds behind the cut-off of the last window a second that no window needs is held for its bin.
 // No answer waits for its frames, so they need that time to come and to be built.

@@ -11,7 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// observations are the facts about a part's complete seconds. Those of normal running take no room.
+// observations are the facts about a part's complete seconds. Seconds of normal running take no room.
 type observations struct {
 	missed   timeline.Timeline // the unobserved area and the silent stations, which stay the same for long
 	refusals []refusalsIn      // in order

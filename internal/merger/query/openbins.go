@@ -42,7 +42,8 @@ func (o *open) skipBinning(to reading.Second) {
 	o.binned, o.oldBinned = max(o.binned, to), max(o.oldBinned, to)
 }
 
-// ToBin is some seconds of arrival in one bin: the young readings of those from From up to To, and the old ones of those from OldFrom up to OldTo.
+// ToBin names seconds of arrival in one bin whose readings are to be binned: the young readings of the
+// seconds from From up to To, and the old readings of the seconds from OldFrom up to OldTo.
 type ToBin struct{ From, To, OldFrom, OldTo reading.Second }
 
 // NextToBin returns what can be added to an open query's bins now. It reports false if there is nothing.

@@ -36,7 +36,7 @@ func (q *State) describeFleet(sum *sketch.Window, a *answer.Answer) {
 // ReadsAttributes reports whether the piles of an open query's steps should have them.
 func (q *State) ReadsAttributes() bool { return q.Compiled.ReadsAttributes() || q.open.cohorts != nil }
 
-// cohortsOf returns those of the query's readings of one part of a step. The pile may be nil.
+// cohortsOf returns the cohorts of the query's readings in one part of a step. The pile may be nil.
 func (q *State) cohortsOf(part [2]arrivals.Region, pile *pane.Pile, c *pane.Counter, box *timebox.Box) *reading.Cohorts {
 	if pile != nil && pile.HasAttributes() {
 		return new(c.Cohorts(pile, q.Compiled, box))

@@ -12,10 +12,10 @@ import (
 type openExtent struct {
 	wanted      bool           // the last answer needed it, so it is found ahead of the next
 	cutoff      reading.Second // the window's; 0 if nothing is known
-	wantsLast   bool           // likewise, since no later second had other readings
-	first, last reading.Second // no earlier second than the first has any, even if none has
+	wantsLast   bool           // the last answer needed last too, since no later second had other readings
+	first, last reading.Second // no second before first has open readings, even if there are none at all
 	hasAny      bool
-	newest      sketch.Totals // of the last; zero if there is none, or that has not been looked for
+	newest      sketch.Totals // the totals of second last; zero if there is no such second, or it has not been looked for
 	entered     enteredSecond
 }
 
@@ -68,7 +68,8 @@ func (q *State) findExtent() *openExtent {
 	return x
 }
 
-// withOpen widens the first and the last second of the next window that have readings by its open ones. It returns those of the last.
+// withOpen takes the first and the last second of the next window that have readings, and widens them to
+// include its open readings. It also returns the totals of the last second's open readings.
 func (q *State) withOpen(first, last reading.Second) (_, _ reading.Second, newest sketch.Totals) {
 	from, to := q.openRange()
 	if q.open == nil {

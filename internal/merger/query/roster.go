@@ -12,7 +12,7 @@ func ByPlace(a, b *State) int {
 	return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(a.Key, b.Key))
 }
 
-// A Roster is a set of queries in order of place. A change to it moves only those of one neighbourhood. The zero Roster is empty.
+// A Roster is a set of queries in order of place. A change moves only the queries of one neighbourhood. The zero Roster is empty.
 type Roster struct {
 	neighbourhoods [][]*State
 	length         int
@@ -53,7 +53,7 @@ func (r *Roster) All() []*State {
 	return r.all
 }
 
-// ByNeighbourhood returns a copy of some queries in which those of each neighbourhood are together. Any goroutine may call it.
+// ByNeighbourhood returns a copy of the list in which each neighbourhood's queries are together. Any goroutine may call it.
 func ByNeighbourhood(queries []*State) []*State {
 	var r Roster
 	for _, q := range queries {
@@ -77,7 +77,8 @@ func (r *Rota) Next(t *Table, n int) (queries []*State, last bool) {
 	return t.admitted[i : i+n], false
 }
 
-// RotaShare is how many of a table's queries to visit in each second, if a round may take so many. While they are few, that is all.
+// RotaShare returns how many of a table's queries to visit each second, if a full round
+// may take the given seconds. While there are few queries, all are visited.
 func (t *Table) RotaShare(seconds int) int {
 	const few = 8192
 	return max(few, len(t.admitted)/max(seconds, 1))

@@ -8,7 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// One call of Slide may add so many steps to the sum or take them from it, or free freeSteps times as many.
+// One call of Slide may add slideSteps steps to the sum or take them from it, or free freeSteps times as many.
 const slideSteps, freeSteps = 4, 16
 
 // keepsSum reports whether the query has a running sum. A window of a few long steps is summed for each answer instead, since the sum would be larger than its panes.

@@ -128,7 +128,7 @@ func (t *Table) compile(row *view.Query) *State {
 	return q
 }
 
-// ForPanes returns the query as those who build its panes need it, with their part of the bound.
+// ForPanes returns the query as the builders of its panes need it, with only the panes' part of the error bound.
 func (q *State) ForPanes() *view.Query {
 	row := *q.Query
 	row.Epsilon = q.PaneEpsilon
@@ -205,7 +205,7 @@ func (q *State) Homes(t *coverage.Territory) iter.Seq2[city.StationID, bool] {
 // Pane returns what has been counted of a needed second.
 func (q *State) Pane(p *Part, s reading.Second) sketch.Pane { return p.panes.At(s) }
 
-// Panes yields those of a range of seconds that are not empty.
+// Panes yields the panes of a range of seconds, skipping empty ones.
 func (p *Part) Panes(from, to reading.Second) iter.Seq2[reading.Second, sketch.Pane] {
 	return p.panes.Between(from, to)
 }

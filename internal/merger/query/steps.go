@@ -44,7 +44,7 @@ func (q *State) tidy() {
 	}
 }
 
-// condense makes one pane of those of the step around a second, if that is complete.
+// condense joins the panes of the step that contains a second into one pane, if the step is complete.
 func (q *State) condense(p *Part, s reading.Second) {
 	from, to := StepAround(q.step, s)
 	if !p.Coverage.Complete(from, to) {

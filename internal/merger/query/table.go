@@ -32,12 +32,12 @@ type Table struct {
 	subjects   subjects
 	measures   measures
 	admitted   []*State // in order of key
-	sortedKeys []uint64 // theirs
+	sortedKeys []uint64 // the keys of admitted
 	owned      int      // how many of them this territory answers
-	initial    []*State // those of these that are older than the table, and may not have had all their history yet
+	initial    []*State // owned queries that are older than the table, and may not have had all their history yet
 	loaded     bool     // the queries that were in the view at the start have been admitted
 
-	spanning []uint64 // the keys of those that it answers with other territories' panes, and of some that are gone
+	spanning []uint64 // the keys of queries that it answers with other territories' panes, and of some that are gone
 
 	inView, inCompiled, counted mark // of the queries that it has been given, has begun to compile, and has admitted
 }
@@ -242,8 +242,8 @@ func (t *Table) Admit(cluster *view.Cluster, newest reading.Second, millis int64
 // Counted returns the key up to which every query of the view has been admitted, or is not this territory's.
 func (t *Table) Counted() uint64 { return t.counted.key }
 
-// FirstNewBin returns the start of the earliest bin of the queries that have been admitted since it was last taken, or LastSecond.
-// It leaves out those that go on with the history of a query that the table had.
+// FirstNewBin returns the start of the earliest bin of the queries that have been admitted since the value was last
+// taken, or LastSecond. It leaves out queries that continue the history of a query that the table had.
 func (t *Table) FirstNewBin() reading.Second { return t.counted.firstBin }
 
 // TakeFirstNewBin is FirstNewBin, for the one caller that then looks for those bins.
@@ -267,10 +267,9 @@ func (t *Table) Loaded() bool { return t.loaded }
 // Idle reports whether the table has loaded the view's queries, and holds none.
 func (t *Table) Idle() bool { return t.loaded && len(t.admitted) == 0 }
 
-// Progress counts the queries that this territory owns, and those of them that may still wait for history in a range of seconds.
-// Queries that are newer than the table are not counted as waiting, since no other merger has their history either.
-// A query that is known to lack some seconds waits while filling says that more are about to be counted.
-// Each call looks at only so many, so the second figure may lag.
+// Progress counts the queries that this territory owns, and how many of them may still be backfilling a range of seconds. Queries that are newer than
+// the table do not count as backfilling, since no other merger has their past either. A query that is known to lack some seconds counts while filling
+// says that more seconds are about to be counted. Each call looks at a bounded number of queries, so the second figure may lag.
 func (t *Table) Progress(from, to reading.Second, filling func() bool) (owned, backfilling int) {
 	if !t.loaded {
 		unadmitted := len(t.uncompiled) + t.compiling + len(t.compiled)
@@ -308,5 +307,5 @@ func (t *Table) Rebuilding() bool { return 2*len(t.initial) > t.owned }
 
 func (t *Table) binLength() reading.Second { return reading.Second(t.layout.City.HistoryBinS) }
 
-// These bound the queries that one report of progress looks at.
+// mostWaiting and mostSeen bound the queries that one report of progress looks at.
 const mostWaiting, mostSeen = 8192, 1 << 17

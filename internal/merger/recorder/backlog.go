@@ -11,21 +11,21 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A backlog is the bins that are older than the retention, and may not be in the store: that was away, or the mergers were, or some stations.
-// The stations hold their frames until some recorder of each territory has passed them.
+// A backlog is the bins that are older than the retention and may not be in the store, because the store, the mergers or some
+// stations were away. The stations hold those bins' frames until some recorder of each territory has passed them.
 //
-// They are checked and remade like any other, but in sweeps that take a retention's worth at a time. A row whose readings may yet
-// come waits for the next sweep, and only the homes of its query hold their frames for it. Others can never be made, such as those of a
-// lost group. So the rest of a part is given up once the store has worked for a while, and several tries have added nothing to it.
+// The bins are checked and remade like any others, but in sweeps that take a retention's worth, called a part, at a time. A row whose readings may
+// yet come waits for the next sweep, and only the homes of its query hold their frames for it. Other rows can never be made, such as a lost
+// group's. So the rest of a part is given up once the store has worked for a while, and several tries have added nothing.
 type backlog struct {
 	from reading.Second // each row that arrived earlier is stored, given up, or waits
 	to   reading.Second // the end of the part that is being worked on
 	more bool           // another part follows
 
 	first   reading.Second // where it began
-	counted uint64         // all of this is about the queries up to this key
+	counted uint64         // the backlog covers only the queries up to this key
 
-	// Since that part last got a row, or the store failed.
+	// Counted since the part last got a row, or the store last failed.
 	seconds, rounds int
 
 	awaitedTo map[uint64]reading.Second // by first key: up to where this sweep has found a query to wait
@@ -92,7 +92,7 @@ func (r *Recorder) reopenBacklog(firstBin reading.Second) {
 	b.counted = r.Queries.Counted()
 }
 
-// tickBacklog counts calls and not seconds, since those leap when a merger has been cut off.
+// tickBacklog counts its calls instead of reading the clock, since the seconds leap when a merger has been cut off.
 func (r *Recorder) tickBacklog() {
 	b, cluster := &r.backlog, &r.View.Cluster
 	if b.from == 0 && cluster.Recorded == 0 {

@@ -13,12 +13,12 @@ import (
 // A check finds which of the rows that arrived in a span the store lacks.
 type check struct {
 	from, to  reading.Second
-	arrivals  []reading.Second // the starts of those of the span's bins that the stations keep
+	arrivals  []reading.Second // the starts of the span's bins whose frames the stations keep
 	wholeFrom reading.Second   // no later bin is left to another part of the backlog
 	city      *city.City
 	queries   []*query.State // in order of key; it reads only what never changes
 	departed  []departed
-	succeeded map[uint64]bool // the keys of those of them for which a later generation stands
+	succeeded map[uint64]bool // the keys of departed queries that have a later generation
 	lacking   []expected
 	missing   int // rows
 }
@@ -55,7 +55,7 @@ func (r *Recorder) dueCheck(due reading.Second) *check {
 	return c
 }
 
-// listKeptBins lists those before an end. Old ones are added when an outage is settled, and have yet to be checked.
+// listKeptBins lists the bins before end whose frames the stations keep. Old bins are added when an outage is settled, and have yet to be checked.
 func (r *Recorder) listKeptBins(end reading.Second) {
 	bins := r.listBacklog(end)
 	for _, kept := range r.View.Kept(r.newest) {

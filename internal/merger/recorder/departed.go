@@ -145,7 +145,8 @@ func (j *job) purgeRemoved(ctx context.Context, h *history.History) {
 	}
 }
 
-// forgetDeparted drops those of which a check has missed nothing. If it has not seen all their bins, the backlog must have passed them too.
+// forgetDeparted drops the departed queries for which a check found no row missing. If the
+// check has not seen all of a query's bins, the backlog must have passed them too.
 func (r *Recorder) forgetDeparted(c *check) {
 	lacking := map[uint64]bool{}
 	for _, e := range c.lacking {

@@ -51,8 +51,8 @@ func (r *Recorder) isExcused(e *expected, arrival reading.Second) bool {
 	return arrival < r.givingUp.notedTo[e.firstKey] || r.View.Cluster.Archives(arrival) && r.isOverrun(e.key)
 }
 
-// reviewSuspended warns of the suspended queries whose missing rows are half way to the end of the retention.
-// It prepares the note for those that have reached it, if the slow lane is overrun or the backlog hopeless.
+// reviewSuspended warns of suspended queries whose missing rows are half way to the end of the retention. For rows that have
+// reached the end it prepares the note that gives them up, if the slow lane is overrun or the backlog is hopeless.
 func (r *Recorder) reviewSuspended(c *check, hopeless bool) {
 	g, retention := &r.givingUp, reading.Second(r.View.City.RetentionS)
 	note := &suspensionNote{GivenUp: wire.GivenUp{Suspended: true}, firstKeys: map[uint64]bool{}, firstBin: query.LastSecond}

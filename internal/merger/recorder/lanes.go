@@ -7,13 +7,13 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// A lane makes one remake at a time. The slow one is for the queries that the merger has had no room for, so that no other bins wait behind theirs.
-// It takes one core, and keeps one cell's index of each query. The backlog waits for it only while it is faster than time passes.
+// A lane runs one remake at a time. The slow lane is for queries that the merger has had no room for, so that no other bins wait behind theirs. It takes
+// one core, and keeps one cell's index of each query. The backlog waits for the slow lane only while the lane works faster than time passes.
 type lane struct {
 	isSlow bool
 
-	remake     *remake        // nil unless one is at work
-	remade     []history.Bin  // by the last one, until they are written
+	remake     *remake        // nil unless a remake is running
+	remade     []history.Bin  // by the last remake, until they are written
 	remadeOf   []*view.Query  // their queries
 	toRemake   *remake        // the queries of its span that it had no room for, or nil
 	remadeTo   reading.Second // the end of its span
@@ -57,7 +57,7 @@ func (l *lane) tick(patience int) {
 	}
 }
 
-// isOverrun reports whether a query's bins take too long to make. Holding frames for those would fill the stations' disks.
+// isOverrun reports whether a query's bins take too long to make. Holding frames for such bins would fill the stations' disks.
 func (r *Recorder) isOverrun(key uint64) bool {
 	if r.slow.behind <= r.backlogPatience() {
 		return false

@@ -77,7 +77,7 @@ type Recorder struct {
 	lastBins []query.Bin         // of the queries that have left since the last tick
 
 	compiling    int            // jobs, for deleted queries that the table did not have
-	firstDeleted reading.Second // the first bin of those that no check has covered, or LastSecond
+	firstDeleted reading.Second // the first bin of the deleted queries that no check has covered, or LastSecond
 
 	usual, slow lane
 	failedHomes map[city.StationID]bool
@@ -87,7 +87,7 @@ type Recorder struct {
 	began   reading.Second // the last job
 	failure error          // of the last job
 
-	keptBins  []reading.Second // the starts of those that the stations kept at the last check
+	keptBins  []reading.Second // the starts of the bins that the stations kept at the last check
 	checkFrom reading.Second   // the store had every earlier bin
 	checkedTo reading.Second
 	checkedAt reading.Second
@@ -180,8 +180,8 @@ type job struct {
 	batches  []batch
 	remade   []history.Bin
 	remadeOf []*view.Query
-	lanes    []*lane                     // that those are from
-	deleted  map[uint64][]reading.Second // the starts of those bins whose queries no longer stand, by first key
+	lanes    []*lane                     // the lanes that made remade
+	deleted  map[uint64][]reading.Second // by first key: the starts of the bins whose queries have been deleted
 	note     *suspensionNote
 	check    *check
 	workers  int

@@ -22,10 +22,10 @@ import (
 )
 
 // A remake makes the missing rows of a few bins again, for some of the queries that lack any. It reads each home's blocks
-// from the source, whichever territory that is in, and sums them in the background. Each lane has one at a time.
+// from the source, whichever territory the home is in, and sums them in the background. Each lane runs one remake at a time.
 //
 // It keeps nothing for later. Rows that stay incomplete are found missing by the next check, and tried again in their turn.
-// The homes that have failed go first then, so that no other is read for a query that cannot be completed.
+// The homes that have failed go first then, so that no other home is read for a query that cannot be completed.
 type remake struct {
 	lane     *lane
 	from, to reading.Second // seconds of arrival
@@ -37,7 +37,7 @@ type remake struct {
 	// The homes whose gaps may yet be filled, with the cause.
 	awaited map[city.StationID]string
 
-	// These are made in the background.
+	// The following are made in the background.
 	rows    []*view.Query
 	binner  *history.Binner
 	tally   *pane.Tally[history.Row]
@@ -59,7 +59,7 @@ type touch struct {
 const (
 	// remakeSpan is the most seconds of one remake, unless a bin is longer, or no group has a frame of them.
 	remakeSpan = 300
-	// These bound a remake's memory.
+	// homesAtOnce and blockRows bound a remake's memory.
 	homesAtOnce, blockRows = 4, 1 << 20
 )
 
@@ -162,7 +162,8 @@ func (r *Recorder) isLive(q *query.State) bool {
 	return r.departed[q.Key].State != nil || !q.Lacks(r.newest-pending.LiveSeconds)
 }
 
-// nextRemake takes the rows that are wanted, query by query. It chooses those of the first span after the last remake's, or else of the oldest.
+// nextRemake chooses a remake from the wanted rows, which come query by query. It takes the
+// rows of the first span after the last remake's span, or else of the oldest span.
 func (r *Recorder) nextRemake(l *lane, wanted iter.Seq2[*query.State, history.Row]) *remake {
 	oldest, next := query.LastSecond, query.LastSecond
 	for _, row := range wanted {

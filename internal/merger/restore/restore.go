@@ -1,9 +1,8 @@
-// Package restore fills the windows of a merger that has just started from those of its partner.
+// Package restore fills the windows of a merger that has just started by copying its partner's windows.
 //
-// That is far quicker than counting the frames again. The partner sends only seconds that are complete, and
-// a query takes only those that are in none of its spans. Whatever it does not get this way is left to backfill.
-// That includes the first seconds of the windows that the partner has just answered. They are answered again, in case it restarts next,
-// unless the query has very late readings.
+// Copying is far quicker than counting the frames again. The partner sends only seconds that are complete, and a query takes only seconds that are in
+// none of its spans. Whatever a query does not get this way is left to backfill, including the first seconds of the windows that the partner has just
+// answered. Those windows are answered again, in case the partner restarts next, unless the query has very late readings.
 package restore
 
 import (
@@ -160,7 +159,7 @@ func (r *Restorer) Receive(now node.Now, m *wire.WindowsReply) (changed []*query
 func (r *Restorer) Serve(partner string, m *wire.WindowsRequest) {
 	reply := &wire.WindowsReply{Basis: m.Basis}
 	usable := m.Basis == r.Basis && r.Queries.Loaded() && !r.Busy()
-	var served []*query.State // nil for those that it cannot send
+	var served []*query.State // nil for a query that cannot be sent
 	for i, bytes := 0, 0; usable && i < len(m.Keys) && bytes < replyBytes && (i == 0 || m.Keys[i-1] < m.Keys[i]); i++ {
 		q := r.Queries.Find(m.Keys[i])
 		if q == nil || q.Done() || q.Suspended() || q.Local().Bytes() > mostQueryBytes {

@@ -45,7 +45,7 @@ func runOf(p *query.Part, from, to reading.Second) wire.CountedRun {
 	return run
 }
 
-// count adds to a query what it needs of the partner's.
+// count adds to a query the seconds that it needs from the partner's copy.
 func count(n need, c *wire.CountedQuery) error {
 	q := n.query
 	if q.Done() || len(c.Runs) == 0 {
@@ -63,7 +63,7 @@ func count(n need, c *wire.CountedQuery) error {
 		run := &c.Runs[i]
 		from, to := q.WholeSteps(max(run.From, first), min(run.To, n.until))
 		for _, own := range slices.Collect(q.Local().Coverage.Runs(from, to)) {
-			if !own.Unknown { // those before the cluster's first second
+			if !own.Unknown { // such as the seconds before the cluster's first
 				continue
 			}
 			if err := countRun(q, q.Local(), run, arrived, own.From, own.To); err != nil {

@@ -84,7 +84,7 @@ func (n *need) mayRepeat(s *frame.Share, i int) bool {
 	return false
 }
 
-// shares yields those that were taken, if they have readings.
+// shares yields the shares that were taken, skipping shares without readings.
 func (n *need) shares(yield func(*frame.Share) bool) {
 	for _, t := range n.taken {
 		for _, s := range t.shares {

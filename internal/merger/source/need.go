@@ -106,7 +106,7 @@ func (n *need) keep(now node.Now, f *frame.Frame, shares []frame.Share) {
 	n.progress(now)
 }
 
-// take keeps those of a frame's shares that are missing.
+// take keeps the frame's shares that are still missing.
 func (n *need) take(now node.Now, f *frame.Frame, shares []frame.Share) {
 	t := takenShares{frame: f}
 	for i := range shares {

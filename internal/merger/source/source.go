@@ -45,7 +45,7 @@ type Request struct {
 	past.Extent
 	Cells    []grid.Cell  // in order; nil for all of the home's
 	Bounds   *past.Bounds // if set, other readings are left out
-	MaxRows  int          // unless 0, the block ends with the second in which it has looked at about so many
+	MaxRows  int          // unless 0, the block ends with the second in which about MaxRows readings have been looked at
 	MaxBytes int          // unless 0, it ends before its frames and rows may take more, or after one second
 	Book     *orders.Book // if set, only these queries will count the block, so a narrow link need not carry every reading
 	Priority fetch.Priority
@@ -185,7 +185,7 @@ func (s *Source) offerIfClosed(now node.Now, n *need, group city.StationID) {
 	}
 }
 
-// Offer gives the jobs a frame that has arrived. If it is known to have all its shares of some cells, those are given too.
+// Offer gives the jobs a frame that has arrived. whole lists any cells for which the frame is known to have all of its shares.
 func (s *Source) Offer(now node.Now, f *form.Frame, whole []grid.CellRange) {
 	for _, j := range s.jobs {
 		if i := int(f.Second - j.From); 0 <= i && i < len(j.needs) && !j.needs[i].coverage.Complete() {

@@ -27,14 +27,15 @@ type checksummed struct {
 	last  *lastReadings
 }
 
-// lastReadings are those that a frame's confirmation is expected to add.
+// lastReadings are the readings that a frame's confirmation is expected to add.
 type lastReadings struct {
 	encoded []byte
-	more    []*form.Frame // that, unpacked; none if it is empty
+	more    []*form.Frame // encoded, unpacked; empty if there are no readings
 	final   *form.Frame
 }
 
-// PutLast keeps a group's last readings, and its speculative frame with those added. It reports false if that has been replaced, or has some already.
+// PutLast keeps a group's last readings, and its speculative frame with them added. It reports
+// false if the speculative frame has been replaced, or already has last readings.
 func (frames Frames) PutLast(m *wire.LastReadings, final *form.Frame, more []*form.Frame) bool {
 	f, held := frames[m.Group]
 	if !held || f.Second != m.Second || f.sum != m.Sum || f.last != nil {

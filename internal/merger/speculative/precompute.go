@@ -70,7 +70,7 @@ func (c *shareSet) find(s *frame.Share) int {
 	return i
 }
 
-// add adds those of some shares that have readings in a territory, unless it has them already.
+// add adds each given share that has readings in the territory, and is not in the set yet.
 func (c *shareSet) add(shares []frame.Share, t *coverage.Territory) {
 	for i := range shares {
 		if s := &shares[i]; len(s.Speeds) > 0 && t.Has(s.Cell) && c.find(s) < 0 {
@@ -129,7 +129,7 @@ func (p *Precomputer) ReceivedLast(now node.Now, f *form.Frame, untilSeal time.D
 	}
 }
 
-// BuildLast adds the last readings to the next second's panes. It returns nil if those have yet to be built.
+// BuildLast adds the last readings to the next second's panes. It returns nil if the panes have yet to be built.
 func (p *Precomputer) BuildLast() *build.Increment {
 	c := p.built[p.next.second]
 	if c == nil {
@@ -147,7 +147,7 @@ func (p *Precomputer) BuildLast() *build.Increment {
 	return c.Increment
 }
 
-// extend replaces the set's shares of a frame by those that have its last readings too, and returns what that adds.
+// extend replaces the set's shares of a frame by shares that include the frame's last readings, and returns the readings that were added.
 func (c *shareSet) extend(f *form.Frame, last *lastReadings, t *coverage.Territory) (added []frame.Share) {
 	finals := last.final.Shares
 	for _, more := range last.more[0].Shares {
@@ -222,11 +222,11 @@ func (p *Precomputer) Drop(s reading.Second) {
 	}
 }
 
-// Use is called with an increment, the final readings that are about to be built. It gives that the precomputed
-// panes of its second, if there are any, and leaves it only the readings that are not in them.
-// If they have a reading that the increment lacks, it drops them and reports that they were wasted.
+// Use is called with an increment: the final readings that are about to be built. If panes were precomputed for its
+// second, Use gives them to the increment, and leaves it only the readings that the panes lack. If the panes have a
+// reading that the increment lacks, Use drops them and reports that they were wasted.
 //
-// If none of the queries is missing anything, the cells from which something is missing do not matter, since none of them touches one.
+// noneMissing says that none of the queries is missing anything. Incomplete cells then do not matter, since no query touches them.
 func (p *Precomputer) Use(in *build.Increment, noneMissing bool) (wasted bool) {
 	c := p.built[in.Pending.From]
 	if c == nil || len(in.Queries) == 0 {

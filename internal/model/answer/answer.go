@@ -58,8 +58,8 @@ type Answer struct {
 // Complete reports whether the answer accounts for all of its window.
 func (a *Answer) Complete() bool { return a.Status < Incomplete }
 
-// RefusedShare is the most that the refused readings can be of those of the answer's area. Refusals are known only by
-// cell and class, so it takes them all to have lain in the area. A withheld answer has none, since it would give away the count.
+// RefusedShare returns the largest share of the area's readings that can have been refused. Refusals are known only by cell and class,
+// so all are assumed to lie in the area. It is 0 for a withheld answer, since the share would give away the count.
 func (a *Answer) RefusedShare() float64 {
 	if a.Status == Withheld {
 		return 0

@@ -122,17 +122,17 @@ const mostCreepMPS, mostDrivenMPS = 2, 5
 // standstillTenths is api.StandstillShare.
 const standstillTenths = 9
 
-// Evidence weighs an answer in which one vehicle had so many seconds to report, such as those of its window.
-// If the merger has not said when the readings were taken, the stop may be among any of them.
+// Evidence says how much an answer's readings show besides one vehicle's stop. seconds is how long a vehicle had to report, such as
+// the window's length. If the merger has not said when the readings were taken, any of them may belong to the stop.
 func (a *Answer) Evidence(seconds int) Evidence { return a.EvidenceWithin(seconds, math.MaxInt) }
 
-// MostInStop returns how many readings one stop can have at most, given those of the fullest bin and the bins' length.
+// MostInStop returns how many readings one stop can have at most, given the count of the fullest bin and the bins' length.
 func MostInStop(fullest uint64, bin reading.Second) int {
 	binsOfStop := 1 + (StopS-1+int(bin)-1)/int(bin)
 	return binsOfStop * int(min(fullest, math.MaxInt32))
 }
 
-// EvidenceWithin is Evidence where no stop can have more than so many readings.
+// EvidenceWithin is Evidence where no stop can have more than mostInStop readings.
 func (a *Answer) EvidenceWithin(seconds, mostInStop int) Evidence {
 	mean, fleet := a.Mean, &a.Flow.Fleet
 	if a.Flow.MeanByTime != 0 {

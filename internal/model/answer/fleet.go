@@ -9,10 +9,10 @@ import (
 
 // A Fleet is what the cohorts of an answer's readings tell of its vehicles. The zero value tells nothing. See journal/cohorts.md.
 type Fleet struct {
-	// Excess is by how many readings the fullest cohort exceeds the next: about those of a vehicle that reports far more than the others.
+	// Excess is by how many readings the fullest cohort exceeds the next: about the readings of one vehicle that reports far more than the others.
 	Excess uint64
-	// MeanAside is the highest mean by time that is left without some one cohort, and Others how many readings that is of.
-	// Where all are of one cohort, Others is 0, and MeanAside is their mean by distance.
+	// MeanAside is the highest mean by time that remains when one cohort is left out, and Others is how many readings remain
+	// then. If all readings are in one cohort, Others is 0, and MeanAside is their mean by distance.
 	Others    uint64
 	MeanAside Mean
 

@@ -7,13 +7,14 @@ type Flow struct {
 	MeanByTime Mean
 	Fleet      Fleet
 
-	// Only a live window with readings has these. A query that counts several seconds together has them to that step.
+	// Before, After, Newest and Stop are set only for a live window with readings. For a query
+	// that counts several seconds together, they are exact only to its step.
 	Before, After int  // how many seconds at its start, and at its end, have no readings
 	Newest        Mean // by time, of the last second that has some
 	Stop          Stop // only if they span more than StopS, and are fewer than DenseCount
 
-	// Only a standing query's window that has no count and may grow has these.
-	// Nothing was added to it if no answer is Lagging from it up to the one that ends Settling seconds later.
+	// Settling and Lagging are set only for a standing query's window that has no count, and may still grow. No reading was
+	// added to the window if no answer is Lagging, from this one up to the answer that ends Settling seconds later.
 	Settling int
 	Lagging  bool // readings have just been due, or may have been, in a grace that the query does not wait for
 }

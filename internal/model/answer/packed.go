@@ -67,7 +67,7 @@ func (p *Packed) AppendAfter(b []byte, last *Packed) []byte {
 	return append(b, p.Figures...)
 }
 
-// Next moves p on to the first answer in the rest of its batch, and returns the bytes after that.
+// Next decodes into p the first answer in the rest of its batch, and returns the bytes after that answer.
 func (p *Packed) Next(rest []byte) ([]byte, error) {
 	r := reader{rest: rest}
 	header, key := r.number(), r.number()

@@ -57,7 +57,7 @@ func speedOf(cmps float64) reading.Speed {
 	return reading.Speed(min(max(math.Round(cmps), 0), float64(reading.MaxSpeed)))
 }
 
-// countedByEmpty is how many vehicles leave so many cohorts empty.
+// countedByEmpty gives, for each number of empty cohorts, how many vehicles are expected to leave that many empty.
 var countedByEmpty = func() (counted [reading.NumCohorts + 1]float64) {
 	for empty := range counted {
 		counted[empty] = math.Log(float64(max(empty, 1))/reading.NumCohorts) / math.Log(1-1.0/reading.NumCohorts)
@@ -65,7 +65,8 @@ var countedByEmpty = func() (counted [reading.NumCohorts + 1]float64) {
 	return counted
 }()
 
-// vehiclesIn goes by how many cohorts are empty, as linear counting does. Once nearly none is, it goes by how even their counts are.
+// vehiclesIn estimates the number of vehicles from how many cohorts are empty, as linear
+// counting does. Once no cohort is empty, it also goes by how even their counts are.
 func vehiclesIn(counts *[reading.NumCohorts]float64) float64 {
 	empty := 0
 	for _, n := range counts {

@@ -15,7 +15,7 @@ const (
 
 	// In earlier versions a row is a run of readings that share a status: its first index, its length and a code.
 	runSize = 5
-	// delayedCode is that of a delayed reading in the ThirdProtocol.
+	// delayedCode is the code of a delayed reading in the ThirdProtocol.
 	delayedCode = 16
 )
 

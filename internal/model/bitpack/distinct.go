@@ -62,7 +62,7 @@ func ReadDistinct[T ~uint64](r *Reader, values []T) {
 	}
 }
 
-// SkipDistinct passes a column that AppendDistinct made of so many values.
+// SkipDistinct skips a column of the given number of values, as AppendDistinct wrote it.
 func (r *Reader) SkipDistinct(values int) {
 	for ; values > 0 && r.Err == nil; values -= MaxLen {
 		for range r.Byte() {

@@ -71,7 +71,7 @@ func (r *Reader) Even(values []byte) {
 	}
 }
 
-// SkipEven passes a column that AppendEven made of so many values, at least one.
+// SkipEven skips a column of the given number of values, at least one, as AppendEven wrote it.
 func (r *Reader) SkipEven(values int) { r.Bytes((values + 3) / 4 * int(r.Byte()&^onlyTop/2)) }
 
 // squeeze moves four values of 16 bits together, until each has the given width.

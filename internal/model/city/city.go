@@ -119,7 +119,7 @@ func (f File) Fixed() File {
 	return f
 }
 
-// Zone returns the file's time zone, or this machine's if it has none.
+// Zone returns the file's time zone, or this machine's if the file names none.
 func (f *File) Zone() *time.Location {
 	if zone, err := wallclock.Zone(f.TimeZone); err == nil && f.TimeZone != "" {
 		return zone
@@ -133,7 +133,7 @@ func (f *File) Autonomy() reading.Second { return reading.Second(cmp.Or(f.Autono
 const (
 	// GroupSize is the number of stations that keep each log.
 	GroupSize = 3
-	// MaxShards bounds those of a data centre.
+	// MaxShards bounds the shards of a data centre.
 	MaxShards = 4096
 
 	// DefaultGraceMS is the default of grace_ms.
@@ -255,7 +255,7 @@ func (f *File) checkStations() error {
 	return nil
 }
 
-// applyDefaults fills in the settings that were left out, and checks those that were not.
+// applyDefaults fills in the settings that were left out, and checks the settings that were given.
 func (f *File) applyDefaults(box grid.Box) error {
 	if f.CellM == 0 {
 		squareDegrees := (f.BBox[2] - f.BBox[0]) * box.LonScale() * (f.BBox[3] - f.BBox[1])
@@ -334,7 +334,7 @@ func (c *City) HasShard(id ShardID) bool {
 	return listed
 }
 
-// Index returns a station's place in the city file, if it has one.
+// Index returns a station's position in the city file, and whether it is listed there.
 func (c *City) Index(id StationID) (int, bool) {
 	i, listed := c.index[id]
 	return int(i), listed

@@ -29,7 +29,7 @@ func bytesOf(d arrow.ArrayData, buffer int) []byte {
 	return nil
 }
 
-// A bitmap has all its bits set but for those that were cleared, so that a row with a value costs nothing.
+// A bitmap starts with all its bits set, so that a row with a value costs nothing. Only nulls clear a bit.
 type bitmap struct {
 	bits    []byte
 	cleared int

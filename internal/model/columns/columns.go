@@ -56,7 +56,7 @@ type table struct {
 	unmatched, closeCalls numbers[int64]
 
 	vehicles numbers[int64]
-	// These have the two ends of each sampling interval: the mean's and then the values', and the shares'.
+	// The following columns have the two ends of each sampling interval. The speeds are the mean's and then each value's.
 	sampledSpeeds, sampledShares lists
 	sampledSpeed                 numbers[int16]
 	sampledShare                 numbers[float64]

@@ -62,7 +62,7 @@ func (w *Writer) Add(a *api.Answer) (bytes int) {
 	return row + len(a.Query) + len(a.Segment) + len(a.NetworkVersion) + len(a.Reason) + item*(len(a.Values)+len(a.Above)+len(a.Missing)+len(a.Doubt))
 }
 
-// Flush writes a batch, even if it has no answers. Those are keep-alives, mostly the same as the last, which is then not encoded again.
+// Flush writes a batch, even if it has no answers. An empty batch is a keep-alive, and is not encoded again if it is the same as the last one.
 func (w *Writer) Flush(m Mark) error {
 	empty := w.query.rows() == 0
 	if empty && w.to.on && m == w.emptyMark {
@@ -213,5 +213,5 @@ func (r *Reader) ReadAll(answers []api.Answer) []api.Answer {
 	return answers
 }
 
-// Query returns the query's id of the answer that has so many after it in the batch. It is valid until NextBatch.
+// Query returns the query id of an answer, which is named by how many answers follow it in the batch. The result is valid until NextBatch.
 func (r *Reader) Query(after int) []byte { return r.query.at(r.rows - 1 - after) }

@@ -8,8 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// A PutResult is the outcome of storing one query. Unless it failed, Key, Created and FirstEnd are those of the stored
-// query.
+// A PutResult is the outcome of storing one query. Unless it failed, Key, Created and FirstEnd describe the stored query.
 type PutResult struct {
 	_        struct{} `cbor:",toarray"`
 	Failure  *Failure // ErrConflict if the id is taken by a query with another Request

@@ -32,9 +32,9 @@ const (
 	MaxRequestBytes = 32 << 20
 	// MaxRowBytes bounds one encoded query or record. A record is a key and an opaque value that gateways keep in etcd.
 	MaxRowBytes = 4 << 20
-	// StoreMarkKey is that of the record with the cluster's mark of its store of history.
+	// StoreMarkKey is the key of the record that holds the cluster's mark of its history store.
 	StoreMarkKey = "store/mark"
-	// NewStoreMark is that record until a new cluster's first gateway has seen its store. Only then may an empty store get the mark.
+	// NewStoreMark is that record's value until a new cluster's first gateway has seen its store. Only then may an empty store get the mark.
 	NewStoreMark = "new"
 	// RulePrefix and an alert rule's id are the key of its record.
 	RulePrefix = "rule/"
@@ -120,7 +120,7 @@ type QueryRef struct {
 	Key uint64
 }
 
-// Names reports whether the query that now has the id, if any, is the one that is meant.
+// Names reports whether q, the query that now has the id, is the query that the reference means. q may be nil.
 func (r QueryRef) Names(q *view.Query) bool {
 	return q != nil && q.FirstKey() <= r.Key && r.Key <= q.Key
 }

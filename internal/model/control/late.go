@@ -9,7 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// RaiseLate gives the cluster a late_s, unless it has one that is as long.
+// RaiseLate raises the cluster's late_s, unless it is that long already.
 func (c *Client) RaiseLate(ctx context.Context, late reading.Second) error {
 	_, err := c.Call(ctx, &Request{RaiseLate: late})
 	return err

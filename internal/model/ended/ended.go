@@ -1,5 +1,5 @@
-// Package ended is what the coordinators remember of the queries that were deleted, replaced or given other labels.
-// From that, any gateway can tell a subscriber which windows it has missed, even one that started afterwards.
+// Package ended is what the coordinators remember of the queries that were deleted, replaced or given other labels. From these
+// records any gateway, even one that started afterwards, can tell a subscriber which windows it has missed.
 package ended
 
 import (
@@ -19,10 +19,10 @@ import (
 // A record is stored ahead of the changes that it tells of. So after a commit that was cut short it may name a query that goes on.
 const RecordPrefix = "ended-queries/"
 
-// IsRecord reports whether a record's key is one of those.
+// IsRecord reports whether a key is that of a record of ended queries.
 func IsRecord(key string) bool { return strings.HasPrefix(key, RecordPrefix) }
 
-// KeysOf returns the keys of those among some records, oldest first.
+// KeysOf returns the keys of the records of ended queries, oldest first.
 func KeysOf(records map[string][]byte) (keys []string) {
 	for key := range records {
 		if IsRecord(key) {

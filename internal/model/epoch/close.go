@@ -26,10 +26,11 @@ const (
 	ForNothing  Wait = "an operator has given it up"
 )
 
-// Close takes the next step in closing a fenced epoch, and says whether that changed the row. It first chooses a log, as
-// Copy. Once two stations have synced that log and agree on its frames, it sets First, Record and Closed, or resumes the epoch.
-// Now is the stations' time in Unix milliseconds, and decides only between those two.
-// MergersHeard says that each merger of the group is forgotten, or has replied since the fence, and that Durable has those replies.
+// Close takes the next step in closing a fenced epoch, and says whether the row changed. It first chooses a log, as Copy. Once two stations have
+// synced that log and agree on its frames, it either closes the epoch, by setting First, Record and Closed, or resumes it.
+//
+// now is the stations' time in Unix milliseconds, and decides only between closing and resuming. mergersHeard says that
+// each merger of the group is forgotten or has replied since the fence, and that Durable includes the replies.
 func (e *Epoch) Close(replies []Reply, mergersHeard bool, now int64) (changed bool, wait Wait) {
 	if e.Closed {
 		return false, ""
@@ -38,7 +39,8 @@ func (e *Epoch) Close(replies []Reply, mergersHeard bool, now int64) (changed bo
 	}
 	all := e.testimonies(replies)
 	e.recall(all)
-	// A log that was chosen on whole evidence stays right, whatever is heard later. But the next epoch may since have taken its last marks, if those were not durable.
+	// A log that was chosen on whole evidence stays right, whatever is heard later. But the next
+	// epoch may since have taken its last marks, if the marks were not durable.
 	if c := e.Copy; c != nil && c.Last == e.within(c.Last) && c.Mark == e.within(c.Mark) && !(c.Resumes && e.HasOneMachineLeft(replies)) {
 		switch final, holders, ok := e.copied(replies); {
 		case ok && c.Resumes && e.End == 0 && c.End == 0: // The next epoch is about to open.
@@ -150,7 +152,7 @@ func (e *Epoch) copied(replies []Reply) (Link, [Copies]Process, bool) {
 	return Link{}, [Copies]Process{}, false
 }
 
-// HasOneMachineLeft reports whether an operator has given up so many stations that no two of the others may form a pair.
+// HasOneMachineLeft reports whether an operator has given up so many of the epoch's stations that no two of the rest may form a pair.
 func (e *Epoch) HasOneMachineLeft(replies []Reply) bool {
 	return !e.HasPair(func(seat int) bool { return !e.isGivenUp(seat, replies) })
 }

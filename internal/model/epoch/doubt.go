@@ -24,7 +24,7 @@ type Holder struct {
 	Position Position
 }
 
-// Preserve sets Witnesses and Newest of a fenced epoch whose close has to wait, and says whether that changed the row.
+// Preserve sets Witnesses and Newest of a fenced epoch whose close has to wait, and says whether the row changed.
 func (e *Epoch) Preserve(replies []Reply) (changed bool) {
 	all, witnesses := e.testimonies(replies), make([]Witness, len(e.Members))
 	copy(witnesses, e.Witnesses)
@@ -51,7 +51,7 @@ func (e *Epoch) Preserve(replies []Reply) (changed bool) {
 		}
 	}
 	if c := e.Copy; c != nil && newest != e.Newest && newest.Position.Compare(c.Position) > 0 {
-		// The stations will give up the chosen log for this one, so their word that they have it no longer counts.
+		// The stations will give up the chosen log for this newer log, so their reports that they have the chosen log no longer count.
 		again := *c
 		again.Attempt++
 		e.Copy = &again

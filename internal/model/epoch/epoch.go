@@ -96,7 +96,7 @@ type Epoch struct {
 	// Together are two seats that share a machine, and so perhaps a disk, while the third does not. They never form a pair.
 	Together []int `cbor:",omitempty"`
 
-	// Shards are those of which the group is the home in every second of the epoch, as city.ListShards lists them.
+	// Shards lists the shards of which the group is the home in every second of the epoch, in the form of city.ListShards.
 	Shards []city.ShardID `cbor:",omitzero"`
 
 	// First is 0 while a hand-over to this epoch is pending. The epoch may have begun before the row says so.
@@ -133,7 +133,7 @@ type Epoch struct {
 
 	// Record is the newest sealed second that two members have reported alike.
 	Record Link `cbor:",omitzero"`
-	// Closed says that the epoch's frames are those from First through Record.Second, which may be none, and that it has nothing else.
+	// Closed says that the epoch's frames run from First through Record.Second, a range that may be empty, and that the epoch has nothing else.
 	Closed bool `cbor:",omitempty"`
 	// Lost tells the archive not to wait for the close, since all the evidence is in and does not allow one. New evidence undoes it.
 	Lost bool `cbor:",omitempty"`
@@ -205,7 +205,7 @@ type Grant struct {
 	Ceilings Ceilings
 	Epochs   []ID
 	Time     int64 `cbor:",omitempty"` // the stations' time as the coordinator knows it, in Unix milliseconds
-	Leapt    bool  `cbor:",omitempty"` // The station's clock has leapt from that, perhaps before it started.
+	Leapt    bool  `cbor:",omitempty"` // The station's clock has leapt away from Time, perhaps before the station started.
 }
 
 // A Coverage says what a group's rows tell of one second.

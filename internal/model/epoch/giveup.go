@@ -35,8 +35,8 @@ func (e *Epoch) NeedsWordOn(seat int) bool {
 	return !e.isAbandoned(seat) && (seat >= len(e.Witnesses) || !e.Witnesses[seat].Heard)
 }
 
-// GiveUp sets GivenUp on those of a group's epochs that allow it, and says whether that changed a row.
-// It spares those whose readings are all too late by now, since a disk that is found can still settle them.
+// GiveUp sets GivenUp on each of a group's epochs that allows it, and says whether a row changed. It spares an epoch
+// whose readings are all too late to be resent by now, since a disk that is found can still settle it.
 func GiveUp(epochs []Epoch, now reading.Second) (changed bool) {
 	for i := range epochs {
 		e := &epochs[i]

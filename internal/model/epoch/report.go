@@ -68,11 +68,11 @@ type Evidence struct {
 	First, End reading.Second `cbor:",omitempty"`
 	Mark, Note reading.Second `cbor:",omitempty"`
 	Seen       Link           `cbor:",omitzero"` // the newest seal that it knows to be final
-	Framed     Link           `cbor:",omitzero"` // the newest whose frame its station has made or been sent
-	Bridged    Link           `cbor:",omitzero"` // if its station has missed some digests, the end of a chain that has zeros for those
+	Framed     Link           `cbor:",omitzero"` // the newest seal whose frame its station has made or been sent
+	Bridged    Link           `cbor:",omitzero"` // if its station has missed some digests, the end of a chain that has zeros in their place
 
 	Unsealed  reading.Second `cbor:",omitempty"` // no second from here on was sealed on this log, if it is not 0
-	FirstTerm uint32         `cbor:",omitempty"` // that of the row which it answers
+	FirstTerm uint32         `cbor:",omitempty"` // the FirstTerm of the row that it answers
 
 	Fate machine.Fate `cbor:",omitempty"` // of the member, if this is a later process
 
@@ -153,8 +153,8 @@ func (e *Epoch) holds(s reading.Second) bool {
 // A testimony is what one seat's station has said to a fence.
 type testimony struct {
 	*Evidence       // nil unless the member has provably stopped
-	live, disk bool // the evidence is the member's memory; or its disk, which may be old. With neither, it is none.
-	replied    bool // some process has, if only on another machine
+	live, disk bool // the evidence is the member's memory; or its disk, which may be old. With neither, it counts for nothing.
+	replied    bool // some process has replied, if only on another machine
 	knownForMS int64
 	log        *Evidence // what that process has, even if it is no evidence
 	besideNext bool      // it may not pair with the next seat

@@ -79,7 +79,7 @@ func (r *rowReader) next() (grid.Cell, shape, reading.Slots) {
 	return r.cell, shape(bits.RotateLeft32(uint32(r.Uvarint()), r.rotation)), ^reading.Slots(r.Uvarint())
 }
 
-// skipColumns passes those of one share.
+// skipColumns skips the columns of one share.
 func skipColumns(r *bitpack.Reader, sh shape) {
 	n := sh.readings()
 	if n == 0 {

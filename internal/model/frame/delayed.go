@@ -17,7 +17,7 @@ func (f *Frame) Late() reading.Second {
 	return slices.Max(f.Later)
 }
 
-// AllShares yields the shares of punctual readings, and then those of delayed ones.
+// AllShares yields the shares of punctual readings, and then the shares of delayed readings.
 func (f *Frame) AllShares(yield func(*Share) bool) {
 	for _, shares := range [...][]Share{f.Shares, f.Delayed} {
 		for i := range shares {

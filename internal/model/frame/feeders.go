@@ -7,14 +7,14 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 )
 
-// Feeders are those, besides its own station, through which a group gets readings: other stations, and sources, whose ids are negative.
-// Both lists are in order.
+// Feeders are the stations, besides its own, and the sources through which a group gets
+// readings. Sources have negative ids. Silent and Watched are in order.
 type Feeders struct {
-	// Silent were out of touch. A later frame has the sources that were when its grace ended.
+	// Silent lists the feeders that were out of touch. A later frame lists the sources that were out of touch when its grace ended.
 	Silent []city.StationID `cbor:"1,keyasint,omitempty"`
 	// Watched is for the group's next writer. It is given only in some seconds.
 	Watched []city.StationID `cbor:"2,keyasint,omitempty"`
-	// Feeds say, in order, which shards the stations feed. One that has none feeds all. Only a frame that lists its Shards has any.
+	// Feeds says, in order, which shards each station feeds. A station without an entry feeds all shards. Only a frame that lists its Shards has Feeds.
 	Feeds []Feed `cbor:"3,keyasint,omitempty"`
 }
 
@@ -33,7 +33,7 @@ func (f Feed) Compare(other Feed) int {
 	return cmp.Or(cmp.Compare(f.Station, other.Station), cmp.Compare(f.Shard, other.Shard))
 }
 
-// FeedsOf returns those of one station.
+// FeedsOf returns one station's entries in Feeds.
 func (f *Feeders) FeedsOf(id city.StationID) []Feed {
 	first, _ := slices.BinarySearchFunc(f.Feeds, Feed{Station: id, Shard: AllShards}, Feed.Compare)
 	end := first
@@ -52,7 +52,7 @@ func (f *Feeders) MayFeed(id city.StationID, shard city.ShardID) bool {
 // None reports whether both lists are empty.
 func (f *Feeders) None() bool { return len(f.Silent)+len(f.Watched) == 0 }
 
-// Add includes those of other lists.
+// Add merges another frame's feeders into these.
 func (f *Feeders) Add(other Feeders) {
 	f.Silent, f.Watched = city.Union(f.Silent, other.Silent), city.Union(f.Watched, other.Watched)
 	if len(other.Feeds) > 0 {
@@ -60,7 +60,7 @@ func (f *Feeders) Add(other Feeders) {
 	}
 }
 
-// SilentIn returns those that a frame calls silent and that feed a shard, its own station included.
+// SilentIn returns the feeders of a shard that the frame calls silent, including the group's own station.
 func (f *Frame) SilentIn(shard city.ShardID) []city.StationID {
 	silent := f.Feeders.Silent
 	if len(f.Feeders.Feeds) > 0 {

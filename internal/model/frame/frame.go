@@ -18,11 +18,11 @@ type Frame struct {
 	Group     city.StationID
 	Second    reading.Second
 	Shares    []Share    // the second's own readings, in order of cell
-	Delayed   []Share    // those of earlier seconds that arrived in it, in order of cell. None of these shares is empty.
+	Delayed   []Share    // readings of earlier seconds that arrived in this second, in order of cell. No such share is empty.
 	Transfers []Transfer // in order of cell
-	// Whole has home cells of which the frame has all slots. Those without readings have no share.
+	// Whole lists home cells of which the frame has all slots. Such a cell has no share if it has no readings.
 	Whole Spans
-	// Shards are those of which the group is the home in this second, as city.ListShards lists them.
+	// Shards lists the shards of which the group is the home in this second, in the form of city.ListShards.
 	Shards []city.ShardID
 	// StandsIn marks a frame that a merger has made up for some empty slots. It says nothing of the shards that it does not list, and is never encoded.
 	StandsIn bool

@@ -7,11 +7,11 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Graces holds a frame's late_s, in the layout in which 0.9.0 stored its later graces. The zero value is that of a city without late readings.
+// Graces holds a frame's late_s, in the layout in which 0.9.0 stored its later graces. The zero value is for a city without late readings.
 type Graces struct {
 	Later []reading.Second // the group's late_s, or in a frame of 0.9.0 the delay of each later grace
 
-	// Delay is not 0 in a later frame of 0.9.0, which has the readings that were saved in that grace. Only package ladder reads those.
+	// Delay is not 0 in a later frame of 0.9.0, which has the readings that were saved in that grace. Only package ladder reads such frames.
 	Delay reading.Second
 	// Quiet marks a later frame without readings, which lists nothing.
 	Quiet bool

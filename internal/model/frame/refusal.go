@@ -83,7 +83,7 @@ func readRefusals(rows []byte) (all []Refusal, _ error) {
 // ShedCells counts shed readings by cell and class. The zero value has none.
 type ShedCells map[Refusal]uint32
 
-// Add counts so many more.
+// Add counts more shed readings in a cell.
 func (s *ShedCells) Add(cell grid.Cell, a reading.Attributes, readings uint32) {
 	if *s == nil {
 		*s = ShedCells{}

@@ -86,7 +86,7 @@ func (h *head) appendSelected(dst []byte, cells []grid.CellRange) ([]byte, bool)
 	return dst, true
 }
 
-// Sections are a frame's shares of punctual readings, those of delayed ones, or both.
+// Sections selects a frame's shares of punctual readings, its shares of delayed readings, or both.
 type Sections uint8
 
 const (
@@ -112,7 +112,7 @@ func SelectCompressed(dst, compressed []byte, cells []grid.CellRange, sections S
 	if !ok || end.Err != nil {
 		return dst[:start], 0, 0
 	}
-	var columns [][2]int // runs of those that are kept, by their distance from the end
+	var columns [][2]int // runs of columns to keep, by their distance from the end
 	var previous grid.Cell
 	punctual, delayed, r, kept := Spans(cells), Spans(cells), &end.Reader, 0
 	for i := 0; i < h.shares && len(delayed) > 0; i++ {

@@ -80,7 +80,7 @@ func (s *Share) TagAt(i int) reading.Tag {
 // Size is the bytes that the share's readings take in a frame.
 func (s *Share) Size() int { return s.shape().size() }
 
-// Memory is the bytes that the share takes once it is decoded. On a thin feed most of that is not its readings.
+// Memory returns the bytes that the share takes once it is decoded. On a thin feed the struct takes more than the readings.
 func (s *Share) Memory() int { return int(unsafe.Sizeof(*s)) + s.Size() }
 
 // appendColumns appends the share's columns to b, one after the other.

@@ -41,7 +41,7 @@ func Check(labels map[string]string) error {
 	return nil
 }
 
-// Merge returns labels with some set anew. As in Prometheus, an empty value is the same as none, so those are left out.
+// Merge returns labels with the labels of anew set over them. As in Prometheus, an empty value is the same as no label, so such labels are left out.
 func Merge(labels, anew map[string]string) map[string]string {
 	merged := make(map[string]string, len(labels)+len(anew))
 	maps.Copy(merged, labels)

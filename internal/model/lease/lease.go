@@ -44,11 +44,11 @@ type Outcome int
 const (
 	Taken      Outcome = iota
 	TryAnother         // it may not reach the leader
-	NoRoom             // the cluster has too many others, in all or of its token
+	NoRoom             // the cluster has too many other sources, in all or for its token
 )
 
-// HasRoom reports whether a token may add a source to all that there are, given how many of those are its own.
-// Any but the root may have no more than it leaves free.
+// HasRoom reports whether a token may add a source, given how many sources it owns and how many
+// there are in all. No token but the root may own more sources than it leaves free.
 func HasRoom(token string, own, all int) bool {
 	return all < MaxSources && (token == "" || own < MaxSources-all)
 }

@@ -4,7 +4,7 @@
 // a disk, since all of them can be copied. Only what two running processes cannot share is used here.
 package machine
 
-// An ID is a set of hashes. Each is 0 if the system does not tell it, and then proves nothing.
+// An ID is a set of hashes that identify a machine and a process on it. A hash is 0 if the system does not reveal its input, and then proves nothing.
 type ID struct {
 	Hardware uint64 `cbor:",omitempty"` // --machine-id, the firmware's UUID, or a network card's address
 	Default  uint64 `cbor:",omitempty"` // what Hardware would be without --machine-id, if that is given

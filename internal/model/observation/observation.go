@@ -24,11 +24,11 @@ type Facts struct {
 type Refusals struct {
 	_       struct{} `cbor:",toarray"`
 	Refused uint64   // for their time
-	Saved   uint64   // in the same cell and class as one of those, and in its second
-	Shed    uint64   // for lack of room, apart from those that Unobserved stands for
+	Saved   uint64   // readings saved in the same cell, class and second as a refused reading
+	Shed    uint64   // for lack of room, apart from the readings that Unobserved stands for
 }
 
-// Count adds so many of a frame's refusal, if it is of one of some classes.
+// Count adds a frame's refusal the given number of times, if it is of one of the given classes.
 func (r *Refusals) Count(one frame.Refusal, classes reading.Classes, times uint64) {
 	switch {
 	case !classes.Has(one.Class &^ frame.ShedMark):
@@ -46,7 +46,7 @@ func (r *Refusals) Add(other Refusals) {
 	r.Shed += other.Shed
 }
 
-// Add includes the facts of another area, or of another time. It changes no list of stations, so those may be shared.
+// Add includes the facts of another area, or of another time. It changes no list of stations in place, so lists may be shared.
 func (f *Facts) Add(other Facts) {
 	f.Unobserved += other.Unobserved
 	f.Refusals.Add(other.Refusals)

@@ -104,7 +104,7 @@ func NewBatch(buf []byte, second reading.Second, b Block) Batch {
 	return AppendHeader(buf[:0], second, b, 0, RecordSize)
 }
 
-// AppendHeader appends that of a batch with so many rows of a size.
+// AppendHeader appends the header of a batch with the given number and size of rows.
 func AppendHeader(dst []byte, second reading.Second, b Block, rows, rowSize int) []byte {
 	return le.AppendUint32(le.AppendUint32(le.AppendUint64(dst, uint64(second)), uint32(b)), uint32(rows|(rowSize-RecordSize)<<24))
 }

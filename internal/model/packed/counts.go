@@ -39,7 +39,7 @@ func (t CellCounts) All(g *grid.Grid) iter.Seq2[grid.Cell, int] {
 // A CellSet has the cells in which there have been readings. The zero one is empty.
 type CellSet map[Block]*[BlockCells]bool
 
-// Add adds the cells of a batch's readings, and yields the places of those that are new.
+// Add adds the cells of a batch's readings to the set, and yields each new cell's place in its block.
 func (t *CellSet) Add(b Batch) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		if *t == nil {

@@ -26,7 +26,7 @@ func NewDecoder(g *grid.Grid) *Decoder {
 	return &Decoder{newDictionaries(g), reciprocalOf(g.Width), reciprocalOf(g.Height)}
 }
 
-// StandsAlone reports whether compressed batches can be decoded without any that came before them.
+// StandsAlone reports whether compressed batches can be decoded without the batches that came before them.
 func StandsAlone(compressed []byte) bool { return len(compressed) > 0 && compressed[0] == 0 }
 
 // Append appends to dst the batches of one call of Encoder.Append, end to end, and fails if they take more than limit bytes.

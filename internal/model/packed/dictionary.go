@@ -24,7 +24,7 @@ import (
 // Delayed batches have dictionaries of their own, and no repeats. A vehicle's readings often come many at once. So only its first is written in full,
 // and the others follow in a second pass over the block.
 
-// The columns of a chunk. Those after the speed are only in a block with attributes, and the last only in a delayed one.
+// The columns of a chunk. The columns after the speed are only in a block with attributes, and the last is only in a delayed block.
 const (
 	gapColumn = iota
 	eastColumn
@@ -125,7 +125,8 @@ func (c cellSize) holds(fields uint64) bool {
 	return uint32(uint16(fields>>XShift)) < c.width && uint32(uint16(fields>>YShift)) < c.height
 }
 
-// insert merges in the last row of each vehicle, of some that are sorted. Tallies are given to those with one row, and with more.
+// insert merges into the dictionary the last row of each vehicle, from rows that are sorted by
+// vehicle. A vehicle's tally is one if it has a single row, and more otherwise.
 func insert[R row](d *dictionary, rows []R, c cellSize, second, one, more uint32) {
 	added := 0
 	for i := range rows {
@@ -165,8 +166,8 @@ func insert[R row](d *dictionary, rows []R, c cellSize, second, one, more uint32
 	d.vehicles, d.latest = vehicles, kept
 }
 
-// placeAmong returns the first place whose vehicle is not before one, given that it is at most eight on from another.
-// A branch could not predict which, so they are counted.
+// placeAmong returns the first index, at most eight after from, whose vehicle is not less than the
+// given vehicle. A branch would be mispredicted, so it counts the smaller vehicles instead.
 func placeAmong(vehicles []uint64, from int, vehicle uint64) int {
 	if from+8 > len(vehicles) {
 		at, _ := slices.BinarySearch(vehicles[from:], vehicle)

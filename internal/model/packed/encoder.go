@@ -27,7 +27,7 @@ const (
 
 // An Encoder compresses batches. All that it makes must reach a Decoder in order, from the start or from a Reset on.
 type Encoder struct {
-	// EachBlock calls f with each number below blocks, which have so many readings. It may use several cores.
+	// EachBlock calls f with each number below blocks. readings is the blocks' total, by which it may decide to use several cores.
 	EachBlock func(readings, blocks int, f func(int))
 
 	dictionaries
@@ -51,7 +51,7 @@ func (e *Encoder) Reset() { e.begun = false }
 // Some repeats are left out. The copies of a reading that remain are in their first order.
 type Decoded struct {
 	Batches []byte
-	// Distinct says that none is left: no record is the same as another, or as one that was encoded before.
+	// Distinct says that no repeat is left: no record is the same as another, or as a record that was encoded before.
 	Distinct bool
 }
 

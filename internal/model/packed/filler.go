@@ -15,7 +15,7 @@ type Filler struct {
 // Fill returns a filler that goes on with a batch, and may overwrite all of its capacity.
 func (b Batch) Fill() Filler { return Filler{b, b.RowSize()} }
 
-// Add adds a record that is so much older than the batch's second. That is 0 unless the batch is delayed.
+// Add adds a record, which is age seconds older than the batch's second. The age is 0 unless the batch is delayed.
 func (f *Filler) Add(r Record, age reading.Second) {
 	if size := rowSizeFor(r, f.rowSize); size > f.rowSize {
 		*f = f.Batch().widen(size).Fill()

@@ -36,15 +36,16 @@ type Extent struct {
 // Valid reports whether the extent has some seconds, all of one hour.
 func (e Extent) Valid() bool { return 0 <= e.From && e.From < e.To && e.To-HourOf(e.From) <= Hour }
 
-// A Block is the readings of an extent, or of those of its cells that were asked for.
-// Rows and notes outside the extent are no part of it, so a block is cut by narrowing that.
+// A Block is the readings of an extent, or of the extent's cells that were asked for. Rows and notes
+// outside the extent are no part of the block, so narrowing the extent cuts the block.
 type Block struct {
 	Extent
 	Cells []Cell // in order of Key; one without readings may be left out
 	Notes []Note
 	Later []schedule.Grace // each raise of late_s that its maker knew of
 
-	// Columns, if set, gives further readings to a reader that has said which fields it needs. That must call it once, and keep nothing.
+	// Columns, if set, gives further readings to a reader that has said which fields it
+	// needs. The reader must call it once, and keep no reference to the columns.
 	Columns func(take func(*Columns)) `cbor:"-"`
 }
 
@@ -64,8 +65,8 @@ type Cell struct {
 	Rows Rows
 	Tag  reading.Tag `cbor:",omitempty"`
 
-	// MayRepeat says that the readings were saved after their seconds were given up, so an earlier block may have them too.
-	// No complete answer counts them. It is for those who read the archive's files themselves.
+	// MayRepeat says that the readings were saved after their seconds were given up, so an earlier block may have them
+	// too. No complete answer counts them. It is for people who read the archive's files themselves.
 	MayRepeat bool `cbor:"-"`
 }
 
@@ -100,7 +101,7 @@ type Row struct {
 	Speed      reading.Speed
 	Attributes reading.Attributes
 	Arrival    uint16 // as a second of the block's hour
-	Age        uint16 // its own second is so long before Arrival
+	Age        uint16 // its own second is Age seconds before Arrival
 }
 
 // Rows are sent as bytes, since there are millions.

@@ -28,7 +28,7 @@ type Bounds struct {
 	Sectors reading.Sectors
 }
 
-// Keep returns, in their own memory, those of a cell's rows that are within the bounds.
+// Keep filters a cell's rows in place, and returns the rows that are within the bounds.
 func (b *Bounds) Keep(rows Rows, corner grid.Point) Rows {
 	west, south := int64(b.Box.Min.X)-int64(corner.X), int64(b.Box.Min.Y)-int64(corner.Y)
 	east, north := int64(b.Box.Max.X)-int64(corner.X), int64(b.Box.Max.Y)-int64(corner.Y)

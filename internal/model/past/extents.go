@@ -38,7 +38,7 @@ func Common(extents, others []Extent) (parts []Extent) {
 	return parts
 }
 
-// Seconds yields those of a cell's rows that arrived in an extent, each with its own second.
+// Seconds yields the cell's rows that arrived within the extent, each with the second in which it was taken.
 func (e Extent) Seconds(c Cell) iter.Seq2[reading.Second, Row] {
 	return func(yield func(reading.Second, Row) bool) {
 		hour := HourOf(e.From)

@@ -53,8 +53,8 @@ const (
 	Missing    Kind = 1 // what Group saved of Part is out of reach
 	Unobserved Kind = 2 // Part had no writer, or was shed
 	Silent     Kind = 3 // the home station was out of touch
-	Refused    Kind = 4 // so many Readings of a Class were turned away, as in a frame.Refusal
-	Lent       Kind = 5 // Part was saved by Group. That goes without saying of the group that is named after the home.
+	Refused    Kind = 4 // Readings readings of a Class were turned away, as in a frame.Refusal
+	Lent       Kind = 5 // Part was saved by Group. No note is needed for the group that is named after the home.
 	Headless   Kind = 6 // Part was imported without a heading
 	Unclassed  Kind = 7 // Part was imported without a class
 

@@ -25,7 +25,7 @@ const maxTextBytes = 64 << 20
 
 var errMalformed = errors.New("malformed page of queries")
 
-// Stations link this package and never use it, so these are made when they are first needed.
+// Stations link this package and never use it, so the compressor and decompressor are made when first needed.
 var (
 	compressor = sync.OnceValue(func() *zstd.Encoder {
 		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(1<<17))

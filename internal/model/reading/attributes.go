@@ -26,7 +26,7 @@ func (h Heading) Degrees() (int, bool) { return max(0, int(h)-1), h != NoHeading
 // A Class is a kind of vehicle. The numbers are stored, so they never change.
 type Class uint8
 
-// The classes. A reading that states none is Other.
+// The classes of vehicle. A reading that states no class is Other.
 const (
 	Other Class = iota
 	Car

@@ -12,9 +12,9 @@ import (
 type Cohort uint8
 
 const (
-	// NoCohort is that of a reading that was saved before there were cohorts, or imported without its vehicle.
+	// NoCohort is the cohort of a reading that was saved before there were cohorts, or imported without its vehicle.
 	NoCohort Cohort = 0
-	// NumCohorts is how many others there are.
+	// NumCohorts is the number of cohorts besides NoCohort.
 	NumCohorts = 15
 )
 
@@ -30,7 +30,7 @@ func CohortOf(vehicle uint64) Cohort {
 type Moments struct {
 	Count   uint64
 	Sum     uint64 // of their speeds
-	Squares uint64 // the sum of those squared
+	Squares uint64 // the sum of the speeds' squares
 }
 
 // Add counts other readings too.
@@ -81,8 +81,8 @@ func (c *Cohorts) Total() (all Moments) {
 // MaxCohortsSize is the most bytes that Append adds.
 const MaxCohortsSize = 2 + 3*NumCohorts*binary.MaxVarintLen64
 
-// Append adds nothing if there are no readings. Otherwise it adds two bytes with a bit for each cohort that has some, and for each
-// of those three varints: the count, the sum, and the squares less sum/count*sum. Files hold such bytes, so the form never changes.
+// Append encodes the cohorts, or adds nothing if there are no readings. It adds two bytes with a bit for each cohort that has readings, and for each
+// such cohort three varints: the count, the sum, and the squares less sum/count*sum. Files hold these bytes, so the form never changes.
 func (c *Cohorts) Append(b []byte) []byte {
 	var occupied uint16
 	for i := range c {

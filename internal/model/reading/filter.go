@@ -28,7 +28,7 @@ type Verdict uint8
 
 const (
 	RuledOut Verdict = iota // by a class or a tag that it states
-	Unstated                // it is left out only for lack of one
+	Unstated                // it is left out only because it states no class or tag
 	Passes
 )
 
@@ -60,7 +60,7 @@ func (u Unjudged) Less(other Unjudged) Unjudged {
 	return Unjudged{u.Heading - other.Heading, u.Class - other.Class}
 }
 
-// Headings are those that run clockwise from First to Last, both included. The zero value has all, and NoHeading too.
+// Headings is the range of headings that runs clockwise from First to Last, both included. The zero value has all headings, and NoHeading too.
 type Headings struct{ First, Last Heading }
 
 // HeadingsOf returns the range between two whole degrees, which may lie outside 0 to 359.

@@ -93,7 +93,7 @@ const (
 	Shed                  // there was no room for it, and nothing was done with it
 )
 
-// A status above savedAfter is that of a delayed reading, and holds its age.
+// A status above savedAfter means that the reading was delayed, and holds its age.
 const savedAfter Status = 256
 
 // SavedAfter is the status of a reading that was saved, given its age: its second of arrival less its own second.
@@ -108,7 +108,7 @@ func SavedAfter(age Second) Status {
 // Age returns the argument of SavedAfter, or 0 for any other status.
 func (s Status) Age() Second { return Second(max(s, savedAfter) - savedAfter) }
 
-// LaterGrace reports whether a reading was delayed. The index is that of the city's one later_graces_ms, which bounds its age.
+// LaterGrace reports whether a reading was delayed. The index is always 0, for the city's single later_graces_ms, which bounds the reading's age.
 func (s Status) LaterGrace() (index int, delayed bool) { return 0, s > savedAfter }
 
 // Plain returns Saved for a reading that was saved at any age, and otherwise the status itself.

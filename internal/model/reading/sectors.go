@@ -3,7 +3,7 @@ package reading
 // Headings are divided into sectors, by which readings are ordered for queries that ask for a direction. The archive's files depend on these numbers.
 const (
 	sectorDegrees = 24
-	// NumSectors includes the first, which is that of NoHeading.
+	// NumSectors includes the first sector, which is for NoHeading.
 	NumSectors = 1 + 360/sectorDegrees
 )
 
@@ -13,7 +13,7 @@ func (h Heading) Sector() int { return int(uint32(h+sectorDegrees-1) / sectorDeg
 // Sectors has a bit for each of some sectors.
 type Sectors uint16
 
-// Sectors returns those that have any of the headings.
+// Sectors returns the sectors that contain any of the headings.
 func (h Headings) Sectors() Sectors {
 	if h.First == NoHeading {
 		return ^Sectors(0)

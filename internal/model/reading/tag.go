@@ -18,7 +18,7 @@ import (
 type Tag uint64
 
 const (
-	// NoTag is the tag of a reading that states none. Its name is empty.
+	// NoTag is the tag of a reading that states no tag. Its name is empty.
 	NoTag Tag = 0
 	// MaxTagLength is the most characters of a name that fit.
 	MaxTagLength = 12

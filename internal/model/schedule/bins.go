@@ -4,7 +4,8 @@ import "github.com/gridline/gridline/internal/model/reading"
 
 // History keeps a bin's readings apart by the bin in which they arrived. Bins are given by their starts.
 
-// OldestBinTaken returns the oldest bin whose readings can arrive in a bin. Those of each later one can too, up to the bin itself.
+// OldestBinTaken returns the oldest bin whose readings can arrive during a bin of arrival.
+// The readings of every later bin can too, up to the bin of arrival itself.
 func (s Schedule) OldestBinTaken(arrival, length reading.Second) reading.Second {
 	return s.OldestTaken(arrival) / length * length
 }

@@ -33,7 +33,7 @@ func (s Schedule) Takes(second, arrival reading.Second) bool {
 	return arrival-second <= s.LateOf(second)
 }
 
-// OldestTaken returns the oldest second whose readings are taken in a second of arrival. Those of every later second are too.
+// OldestTaken returns the oldest second whose readings are accepted in a second of arrival. The readings of every later second are accepted too.
 func (s Schedule) OldestTaken(arrival reading.Second) reading.Second {
 	oldest := arrival
 	for _, g := range s.later {

@@ -8,7 +8,7 @@ import (
 
 // Lateness measures the readings of a source that were refused for their age, in order to propose a late_s for them.
 type Lateness struct {
-	// LateAgeMS is the age of the oldest when it was sent. Those that no late_s could save are left out.
+	// LateAgeMS is the age of the oldest refused reading when it was sent. Readings that no late_s could save are left out.
 	LateAgeMS int64 `json:"late_age_ms,omitempty"`
 }
 

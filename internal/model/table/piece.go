@@ -75,7 +75,7 @@ type Piece struct {
 	MissingSets [][]city.StationID
 }
 
-// Reset empties the piece for a query with so many quantiles and thresholds, and keeps its memory.
+// Reset empties the piece for a query with the given numbers of quantiles and thresholds, and keeps its memory.
 func (p *Piece) Reset(h Header, covers Bitmap, quantiles, thresholds int) {
 	p.Header, p.Covers, p.Listed, p.MissingSets = h, covers, p.Listed[:0], nil
 	p.Speed, p.Below, p.Over = resized(p.Speed, quantiles), resized(p.Below, quantiles), resized(p.Over, quantiles)
@@ -85,7 +85,7 @@ func (p *Piece) Reset(h Header, covers Bitmap, quantiles, thresholds int) {
 
 func resized[T any](column []T, length int) []T { return slices.Grow(column[:0], length)[:length] }
 
-// Append lists the row of a segment, which is counted from the piece's first, and follows those that are listed.
+// Append adds a segment's row. The offset counts from the piece's first segment, and must be above the offsets that are listed already.
 func (p *Piece) Append(offset int, r *Row) {
 	p.Listed = append(p.Listed, uint16(offset))
 	p.append(r)

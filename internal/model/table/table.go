@@ -22,12 +22,12 @@ type Part struct {
 	Unmatched *uint64 `cbor:",omitempty"`
 }
 
-// A Table collects the parts of one window, from both mergers of each territory of any layout. Of each segment it keeps the first
-// complete row, and until then the one that covers most. A piece that it has given out never changes.
+// A Table collects the parts of one window, from both mergers of each territory of any layout. Of each segment it keeps the
+// first complete row, and until then the row that covers most. A piece that it has given out never changes.
 type Table struct {
 	Window
 	pieces        []*Packed
-	settled       [][]Source // by piece: those whose rows are all complete, and have been added
+	settled       [][]Source // by piece: the sources whose rows are all complete, and have been added
 	rows, lacking int
 	size          int
 	unmatched     map[Source]uint64
@@ -128,10 +128,10 @@ func (t *Table) Whole() bool { return t.rows == t.Segments && t.pieces[0] != nil
 // Complete reports whether each segment has a complete row, so that no other part can change any.
 func (t *Table) Complete() bool { return t.Whole() && t.lacking == 0 }
 
-// Rows returns how many segments have a row, and how many of those are not complete.
+// Rows returns how many segments have a row, and how many of the rows are not complete.
 func (t *Table) Rows() (rows, lacking int) { return t.rows, t.lacking }
 
-// Pieces returns the pieces by their index, with nil for those of which nothing has come. The caller must not change them.
+// Pieces returns the pieces by their index, with nil where nothing has come. The caller must not change them.
 func (t *Table) Pieces() []*Packed { return t.pieces }
 
 // Size is about the memory that it takes.

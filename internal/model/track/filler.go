@@ -7,7 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// journal/headings.md has the measurements behind these. Python's sender has the same, and testdata/headings.json holds both to them.
+// journal/headings.md has the measurements behind these constants. Python's sender has the same values, and testdata/headings.json tests both.
 const (
 	// legMetres is the shortest way whose bearing is taken for a heading.
 	legMetres = 20
@@ -15,7 +15,7 @@ const (
 	wanderMetres = 40
 	// noiseMetres is by how much the error of a position may change from one fix to the next.
 	noiseMetres = 10
-	// vouchedSeconds is for how much of a step the speeds at its ends speak. In a longer one the vehicle may have stopped.
+	// vouchedSeconds is for how much of a step the speeds at its ends can be trusted. In a longer step the vehicle may have stopped.
 	vouchedSeconds = 5
 	// A bearing that turns a vehicle by more than reversalDegrees is believed only if the next fix bears it out.
 	reversalDegrees = 120
@@ -82,8 +82,8 @@ func (f *Filler) Find(readings []reading.Reading, nowMS int64, found func(i int,
 	}
 }
 
-// Share takes readings that another Filler has seen, such as the one of a backlog. Those that are still without a heading
-// get the one that this Filler knows, and the others tell it of the headings that it lacks.
+// Share takes readings that another Filler has seen, such as a backlog's Filler. Readings that still lack a heading get the
+// heading that this Filler knows, and the other readings teach this Filler the headings that it lacks.
 func (f *Filler) Share(readings []reading.Reading, nowMS int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -53,7 +53,7 @@ func spread(vehicle uint64) uint64 {
 	return (hash ^ hash>>31) * odd
 }
 
-// Note takes each vehicle's readings in order of time. It passes over any other.
+// Note takes each vehicle's readings in order of time. It skips a reading that is out of order.
 func (m *Meter) Note(readings []reading.Reading) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -145,7 +145,7 @@ type keptReading struct {
 	seenMS         int64 // of its last reading, kept or not
 }
 
-// Keep moves those that it keeps to the front of the slice, and returns them. It takes each vehicle's readings in order of time.
+// Keep moves the readings that it keeps to the front of the slice, and returns them. Each vehicle's readings must come in order of time.
 func (t *Thinner) Keep(readings []reading.Reading, nowMS int64) []reading.Reading {
 	everyMS := t.Every.Milliseconds()
 	if everyMS <= 0 {
@@ -155,7 +155,7 @@ func (t *Thinner) Keep(readings []reading.Reading, nowMS int64) []reading.Readin
 	kept := readings[:0]
 	for _, r := range readings {
 		last, interval := t.kept.of(r.Vehicle, maxVehicles), (r.Time+int64(spread(r.Vehicle)%uint64(everyMS)))/everyMS
-		// Two reports of a vehicle that keeps about to the interval may fall in one.
+		// Two reports of a vehicle that reports about once an interval may fall in the same interval.
 		isSeldom := 10*(r.Time-last.seenMS) >= 9*everyMS
 		if !last.known || last.interval != interval || last.time == r.Time || isSeldom {
 			last.known, last.interval, last.time, kept = true, interval, r.Time, append(kept, r)

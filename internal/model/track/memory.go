@@ -48,7 +48,7 @@ func (g *generation[T]) probe(from int, hash uint64) int {
 	}
 }
 
-// slotOf returns a vehicle's slot, or the empty one that it would take.
+// slotOf returns a vehicle's slot, or the empty slot that it would take.
 func (g *generation[T]) slotOf(vehicle, hash uint64) *slot {
 	i := g.probe(int(hash), hash)
 	for g.slots[i] != 0 && g.entries[g.slots[i]&indexMask-1].vehicle != vehicle {

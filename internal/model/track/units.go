@@ -22,26 +22,26 @@ const (
 func (v Verdict) IsWrong() bool { return v == TooHigh || v == TooLow }
 
 const (
-	// So many steps of one vehicle show whether its speeds can be believed.
+	// vehicleSteps steps of one vehicle show whether its speeds can be believed.
 	vehicleSteps = 6
 	// maxJudged is how many vehicles are remembered at least.
 	maxJudged = 1 << 18
 	// A verdict outlasts a night or a weekend in the depot.
 	keepVerdictMS = 72 * 3600_000
-	// A verdict rests on about so many steps, so that it follows a vehicle or a feed that changes.
+	// A verdict rests on about this many recent steps, so that it follows a vehicle or a feed that changes.
 	vehicleMemory, fleetMemory = 64, 2000
-	// maxGapMS is the longest step that is judged. One of over MaxStepMS can show only that speeds are too low.
+	// maxGapMS is the longest step that is judged. A step longer than MaxStepMS can show only that speeds are too low.
 	maxGapMS = 900_000
 	// Speeds within this factor of the pace are near it.
 	near = 1.4
 )
 
-// Evidence counts the steps in which vehicles drove: all, and those whose stated speeds are near the pace, far above it, or far below.
-// Those that jump or turn back are erratic, and put the positions in doubt rather than the speeds.
+// Evidence counts the steps in which vehicles drove: all steps, and the steps whose stated speeds are near the speed that the positions show,
+// far above it, or far below. Steps that jump or turn back are erratic, and put the positions in doubt rather than the speeds.
 type Evidence struct {
 	Steps, Near, Above, Below, Erratic int32
-	// Slow counts steps that cover little ground, most of them too little to be among Steps. They speak against speeds that seem
-	// too low: in a queue, the steps that are long enough are those with an error of position, or with a dash between the readings.
+	// Slow counts steps that cover little ground, most of them too little to be among Steps. They speak against speeds that seem too low: in
+	// a queue, the steps that are long enough are the ones with an error of position, or with a dash between the readings.
 	Slow int32
 }
 
@@ -135,7 +135,7 @@ func (u *Units) Judge(r *reading.Reading, mps float64) Verdict {
 }
 
 func (u *Units) count(o *odometer, step Verdict, metres, statedMetres float64) {
-	// One vehicle's few readings may by chance all fall between its dashes. Those of a fleet do not.
+	// One vehicle's few readings may by chance all fall between its dashes. A whole fleet's readings do not.
 	o.add(step, step == short || statedMetres > near*metres, vehicleMemory)
 	u.Fleet.add(step, step == short, fleetMemory)
 	if step != erratic && step != short {
@@ -143,7 +143,7 @@ func (u *Units) count(o *odometer, step Verdict, metres, statedMetres float64) {
 	}
 }
 
-// HasWays reports whether the positions trace ways against which speeds can be held. Those of made-up or blurred readings do not.
+// HasWays reports whether the positions trace paths against which speeds can be checked. Made-up or blurred positions do not.
 func (u *Units) HasWays() bool { return 3*u.Fleet.Erratic <= u.Fleet.Steps }
 
 func (u *Units) verdictOn(o *odometer) Verdict {
@@ -176,7 +176,7 @@ func judgeStep(metres, statedMetres, seconds float64, movesAtBothEnds bool) (_ V
 	return Unjudged, true
 }
 
-// Verdict returns that on all the vehicles together. It speaks for those that are still Unjudged.
+// Verdict returns the verdict on all the vehicles together. It applies to each vehicle that is still Unjudged.
 func (u *Units) Verdict() Verdict {
 	if !u.HasWays() {
 		return Unjudged

@@ -19,7 +19,7 @@ type Deleted struct {
 // deletedPrefix begins the id of such a row. No query's id may.
 const deletedPrefix = "\x00"
 
-// IsDeletedRow reports whether an id is that of a deleted query's row.
+// IsDeletedRow reports whether an id names a deleted query's row.
 func IsDeletedRow(id string) bool { return strings.HasPrefix(id, deletedPrefix) }
 
 // RowID is the id of the query's row. It has the time, since a commit that is cut short may leave the row and the query, which is then deleted again.

@@ -15,7 +15,7 @@ type Description struct {
 	Labels    map[string]string `json:"labels"`
 }
 
-// Description reads those. They come before the request's area, which is most of it and is not parsed.
+// Description parses the query's description from its Request. The fields come before the area, which is most of the request and is not parsed.
 func (q *Query) Description() (d Description) {
 	text, _, cut := bytes.Cut(q.Request, []byte(`"area":{`)) // in strings quotes are escaped, and no label's value is an object
 	if cut {

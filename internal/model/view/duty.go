@@ -11,10 +11,10 @@ const AlertDuty Duty = "alerts"
 // CompactorDuty is to look after the store of history.
 const CompactorDuty Duty = "compactor"
 
-// Duties are those for which the leader names a holder.
+// Duties lists the duties for which the leading coordinator names a gateway.
 var Duties = []Duty{AlertDuty, CompactorDuty}
 
-// Key is that of the record which has the duty's Holder.
+// Key returns the key of the record that has the duty's Holder.
 func (d Duty) Key() string { return "duty/" + string(d) }
 
 // A Holder is the process that has a duty. It may have lost the duty without knowing, so each of its writes names the Term.

@@ -10,9 +10,9 @@ import (
 
 // A Group is the stations that keep the readings of some shards.
 type Group struct {
-	Members        []city.StationID // those that have its seats, and so keep its frames; the usual writer comes first
-	InitialMembers []city.StationID // those that usually do
-	Leaving        []city.StationID `cbor:",omitempty"` // the others that are named by epochs which are not closed
+	Members        []city.StationID // the stations that have its seats, and so keep its frames; the usual writer comes first
+	InitialMembers []city.StationID // the stations that usually have its seats
+	Leaving        []city.StationID `cbor:",omitempty"` // other stations that are named by epochs which are not closed
 
 	// Placed says that the planner has chosen the InitialMembers, and that the first of them usually writes. Otherwise the station with the group's id does.
 	Placed bool `cbor:",omitempty"`

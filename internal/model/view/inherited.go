@@ -21,8 +21,8 @@ type Inherited struct {
 type OldLog struct {
 	Number uint32
 	First  reading.Second
-	End    reading.Second   `cbor:",omitempty"` // it saved nothing from here on. The newest log's is that of Inherited.
-	Voters []city.StationID // all that may have been
+	End    reading.Second   `cbor:",omitempty"` // it saved nothing from here on. The newest log ends at Inherited.End.
+	Voters []city.StationID // every station that may have been a voter
 
 	Committed uint64         `cbor:",omitempty"` // an index that it is known to have committed
 	Unused    bool           `cbor:",omitempty"` // it had not been allowed to save anything yet
@@ -31,7 +31,7 @@ type OldLog struct {
 	Chosen  *OldPosition `cbor:",omitempty"` // the end of the copy that counts, once all voters have been heard
 	Settled bool         `cbor:",omitempty"` // two disks have that copy, and the choice is final
 
-	// Sealed is a second that it has sealed. Once it is settled, this and Begun are those of the chosen OldCopy.
+	// Sealed is a second that the log has sealed. Once the log is settled, Sealed and Begun are the chosen OldCopy's.
 	Sealed, Begun reading.Second `cbor:",omitempty"`
 }
 
@@ -51,10 +51,10 @@ type OldCopy struct {
 	Group  city.StationID
 	Number uint32
 	Last   OldPosition
-	Voters []city.StationID `cbor:",omitempty"` // those that may lately have helped to commit
+	Voters []city.StationID `cbor:",omitempty"` // the stations that may lately have helped to commit
 	Short  bool             `cbor:",omitempty"` // it is known to have lost entries
 
-	Sealed, Used reading.Second   // the newest second that is sealed; and that, or one with a reading
+	Sealed, Used reading.Second   // the newest sealed second; and the newest second that is sealed or has a reading
 	Begun        reading.Second   `cbor:",omitempty"` // it has the group's own cells from here on; 0 if never
 	Borrowers    []city.StationID `cbor:",omitempty"` // the groups that have lately had slots of those cells
 }

@@ -84,7 +84,7 @@ func DecodeNetwork(record []byte) (n Network, ok bool) {
 	return n, err == nil && len(n.Versions) > 0
 }
 
-// applyNetworks follows the records. It replaces the map, which others may be reading.
+// applyNetworks updates Networks from the changed records. It replaces the Go map instead of changing it, since other goroutines may be reading it.
 func (v *View) applyNetworks(records *Changes[string, []byte]) {
 	for _, key := range slices.AppendSeq(slices.Clone(records.Drop), maps.Keys(records.Put)) {
 		name, isNetwork := NetworkOfKey(key)

@@ -6,9 +6,8 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 )
 
-// In a large city a station's view is partial: it has only the groups, nodes and plan that concern that station. All of those
-// are as they were at the view's revision.
-// For any other group the station looks up the members when it has readings for it.
+// In a large city a station's view is partial: it has only the groups, nodes and plan that concern the station, each as it was at
+// the view's revision. The station looks up the members of any other group when it has readings for that group.
 
 // Partial reports whether stations' views are partial.
 func (v *View) Partial() bool { return v.Cluster.Neighbourhood > 0 }
@@ -19,7 +18,8 @@ type Directory struct {
 	Nodes   map[string]Node
 }
 
-// LookUp returns the directory of those of some groups that the view has. It has each one's own station, member or not, unless that is forgotten.
+// LookUp returns a directory of the given groups, skipping groups that the view lacks. It
+// includes each group's own station, member or not, unless the station is forgotten.
 func (v *View) LookUp(groups []city.StationID) Directory {
 	d := Directory{Members: map[city.StationID][]city.StationID{}, Nodes: map[string]Node{}}
 	for _, id := range groups {
@@ -92,7 +92,7 @@ func (v *View) AddressOf(name string) string {
 	return n.Address
 }
 
-// StationsOf returns the stations that may act for a group now: its members, and those of its epochs that are not closed.
+// StationsOf returns the stations that may act for a group now: its members, and the members of its epochs that are not closed.
 func (v *View) StationsOf(group city.StationID) []city.StationID {
 	return slices.Concat(v.MembersOf(group), v.Groups[group].Leaving)
 }

@@ -27,16 +27,16 @@ type Spec struct {
 	Epsilon   float64
 	Patience  int64  // milliseconds; see schedule.Schedule.Wait
 	MinCount  uint64 // an answer over fewer readings is withheld
-	// Floored withholds an answer over no reading too. Its maker is bound by archive_min_count, and could otherwise tell one from none.
+	// Floored withholds an answer over no readings too. The query's maker is bound by archive_min_count, and could otherwise tell one reading from none.
 	Floored bool `cbor:",omitempty"`
 	reading.Filter
 
 	// Course is the centre lines of a corridor, if a reading is counted only when it heads along the nearest segment, or
-	// against it. Where all segments ask for the same headings, those are in the Filter instead.
+	// against it. Where all segments ask for the same headings, the headings are in the Filter instead.
 	Course  [][]grid.Point `cbor:",omitempty"`
 	Against bool           `cbor:",omitempty"`
 
-	Thresholds []reading.Speed `cbor:",omitempty"` // answers give the fraction of the readings above each of these
+	Thresholds []reading.Speed `cbor:",omitempty"` // answers give the fraction of the readings above each of these speeds
 
 	NoHistory bool `cbor:",omitempty"`
 	// BackfillFrom is the start of a bin, back to which the query's history is made from the archive, or 0.
@@ -113,17 +113,17 @@ func Tombstone(id string) *Query { return &Query{ID: id} }
 // IsTombstone reports whether a query in a list of changes is one.
 func (q *Query) IsTombstone() bool { return q.Key == 0 }
 
-// A Change links a query to those that it continues, whose history it keeps.
+// A Change links a query to the earlier generations that it continues, and whose history it keeps.
 type Change struct {
 	Replaces     uint64 // the key of the query just before
 	FirstKey     uint64 // the key of the original query
-	FirstCreated int64  // and when that was registered
+	FirstCreated int64  // when the original query was registered
 
 	// Earlier is what the query was before, oldest first. Gateways need it to say which windows a subscriber has missed.
 	Earlier []Generation `cbor:",omitempty"`
 }
 
-// A Continuation gives a query the history of another that counted the same readings. The zero value gives none.
+// A Continuation gives a query the history of another query that counted the same readings. The zero value gives no history.
 type Continuation struct {
 	Key   uint64 // under which those bins are kept
 	Since int64  // in Unix milliseconds: this cluster records the bins that start later

@@ -36,8 +36,8 @@ type Node struct {
 	Versions version.Range `cbor:",omitzero"` // of its program
 
 	Run         uint64 `cbor:",omitempty"` // drawn at random when the process starts
-	Boot        uint64 `cbor:",omitempty"` // as in machine.ID: processes with the same one share a clock
-	Incarnation int64  `cbor:",omitempty"` // greater than that of any process that had the name before
+	Boot        uint64 `cbor:",omitempty"` // as in machine.ID: processes with the same Boot share a clock
+	Incarnation int64  `cbor:",omitempty"` // greater than the incarnation of any process that had the name before
 }
 
 // A Layout divides the city among pairs of mergers. Each layout can answer every query by

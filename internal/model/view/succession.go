@@ -6,12 +6,12 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Succession is what a cluster has of the history of earlier ones. The zero value is that of a cluster which continues none.
-// The store keeps it too, for the next cluster.
+// A Succession is what a cluster has of earlier clusters' history. It is zero if the
+// cluster continues no history. The store keeps a copy, for the next cluster.
 type Succession struct {
 	Earlier []EarlierFolder `cbor:",omitempty" json:"earlier,omitempty"` // oldest first
 
-	// Move is the seconds from the cluster's first in which the senders may still have been with the one before.
+	// Move is the seconds, from the cluster's first on, in which the senders may still have been sending to the previous cluster.
 	Move SecondRange `cbor:",omitzero" json:"move,omitzero"`
 	// Masked are the earlier moves, and the masks that no group of this cluster could take. They hide all groups' readings.
 	Masked []SecondRange `cbor:",omitempty" json:"masked,omitempty"`
@@ -19,10 +19,10 @@ type Succession struct {
 	BinsAlone []SecondRange `cbor:",omitempty" json:"bins_alone,omitempty"`
 }
 
-// An EarlierFolder is that of an earlier cluster, in the same store.
+// An EarlierFolder is an earlier cluster's folder in the same store.
 type EarlierFolder struct {
 	Cluster string         `json:"cluster"`
-	Until   reading.Second `json:"until"` // what it has of later seconds does not count, whenever that was written
+	Until   reading.Second `json:"until"` // what the folder has of later seconds does not count, whenever it was written
 	// OtherCity says that its archive has other cells or stations, and is neither read nor expired.
 	OtherCity bool `cbor:",omitempty" json:"other_city,omitempty"`
 }

@@ -33,7 +33,7 @@ type View struct {
 	Queries    map[string]*Query  // empty at the coordinators, which keep them packed
 	Deleted    map[string]Deleted // by the id of its row; likewise
 	Plan       map[grid.Cell]CellPlan
-	Deliveries map[city.StationID]Delivery // those that differ from UsualDelivery
+	Deliveries map[city.StationID]Delivery // only the deliveries that differ from UsualDelivery
 	Records    map[string][]byte           // whatever else is durable, such as alert rules, by "kind/id"
 
 	Networks map[string]Network // by name, as the records have them; it is replaced, and never changed
@@ -74,8 +74,8 @@ type Cluster struct {
 	// The store may then have masks that the view lacks, so no window is complete until a gateway has compared them.
 	MasksUnsure reading.Second `cbor:",omitempty"`
 
-	// Only 0.9.0 set these two, when it copied the history of a cluster that overlapped this one.
-	// Before AdoptedTo the archive may have readings that the stations lack. Foreign are as Succession.BinsAlone.
+	// Only 0.9.0 set the next two fields, when it copied the history of a cluster that overlapped this one. Before AdoptedTo
+	// the archive may have readings that the stations lack. Foreign means the same as Succession.BinsAlone.
 	AdoptedTo reading.Second                  `cbor:",omitempty"`
 	Adopted   struct{ Foreign []SecondRange } `cbor:",omitzero"`
 
