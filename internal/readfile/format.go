@@ -35,7 +35,7 @@ type Format struct {
 	classes     map[string]reading.Class // by names in lower case
 }
 
-// A field is a part of a reading. Those from the heading on are optional.
+// A field is a part of a reading. The fields from the heading on are optional.
 type field int
 
 const (
@@ -56,7 +56,7 @@ const (
 
 var fieldNames = [fieldCount]string{"vehicle", "time", "lon", "lat", "speed", "heading", "class", "tag", "route", "date", "station", "send_ms"}
 
-// usualNames are those that a field's column may have without being mapped, folded, and the best first.
+// usualNames are the names that a field's column may have without being mapped, in folded form and the best first.
 var usualNames = [fieldCount][]string{
 	vehicleField: {"vehicle", "vehicleid"},
 	timeField:    {"tms", "timems", "time", "timestamp", "datetime"},
@@ -152,7 +152,7 @@ type table struct {
 	mpsPerUnit, msPerUnit float64
 }
 
-// newTable finds the fields among a file's columns and the partitions in its path. With an error, it still has those that were found.
+// newTable finds the fields among a file's columns and the partitions in its path. Even with an error, the table has the fields that were found.
 func (f *Format) newTable(path string, columns []string) (t *table, err error) {
 	t = &table{Format: f, path: path, msPerUnit: cmp.Or(msPerUnit[f.TimeUnit], 1)}
 	partitions, values := partitionsOf(path)

@@ -91,7 +91,7 @@ func Read(ctx context.Context, paths []string, format Format, sink Sink) (Report
 	return j.report.finish(), err
 }
 
-// list returns the files at a path. Like Spark and DuckDB, it passes over those in a folder that are empty, or whose names begin with _ or a dot.
+// list returns the files at a path. Like Spark and DuckDB, it skips files in a folder that are empty, or whose names begin with _ or a dot.
 func (j *job) list(path string, inFolder bool) (files []string, err error) {
 	info, err := os.Stat(path)
 	if err != nil || inFolder && !info.IsDir() && info.Size() == 0 {

@@ -20,7 +20,7 @@ const longestMS = 1e14
 // inThousands matches a number of a billion or more, as a spreadsheet shows it.
 var inThousands = regexp.MustCompile(`^\d{1,3}(?:([,.'\p{Zs}])\d{3}){3,}$`)
 
-// directives are those of strptime, in Go's terms. Seconds take their fraction with them.
+// directives translates strptime's directives to Go's layout. Go's seconds accept a fraction by themselves.
 var directives = strings.NewReplacer(
 	"%Y%m%d", "20060102", "%H%M%S", "150405", "%Y", "2006", "%y", "06", "%m", "1", "%d", "2", "%b", "Jan", "%B", "January", "%a", "Mon", "%A", "Monday",
 	"%H", "15", "%I", "3", "%p", "PM", "%M", "04", "%S", "05", "%F", "2006-01-02", "%T", "15:04:05", ".%f", "", "%z", "", "%Z", "")

@@ -13,8 +13,8 @@ import (
 
 // junctions has an entry for each vertex of the map's lines.
 type junctions struct {
-	same   []uint32  // the next vertex in the ring of those that lie at one point
-	street []int32   // whose line has it
+	same   []uint32  // the next vertex in the circular list of the vertices that lie at one point
+	street []int32   // the street whose line has the vertex
 	along  []float32 // metres from the start of that line
 }
 
@@ -58,13 +58,13 @@ func degreesOf(p grid.Point) streets.Point {
 	return streets.Point{lon, lat}
 }
 
-// A Position is a point on a segment, so many metres from its start.
+// A Position is a point on a segment, given by its distance from the segment's start.
 type Position struct {
 	Segment Segment
 	Metres  float64
 }
 
-// LengthM is that of a segment's line.
+// LengthM returns the length of a segment's line.
 func (m *Map) LengthM(s Segment) float64 {
 	return float64(m.junctions().along[m.file.Lines[m.streetOf[s]+1]-1])
 }
@@ -80,7 +80,7 @@ func (m *Map) Points(s Segment) (line streets.Line) {
 // A Junction is a point at which streets meet.
 type Junction uint32
 
-// Junctions yields those along a segment, as its traffic goes, each with its distance from the segment's start.
+// Junctions yields the junctions along a segment, in the direction of its traffic, each with its distance from the segment's start.
 func (m *Map) Junctions(s Segment) iter.Seq2[Junction, float64] {
 	return func(yield func(Junction, float64) bool) {
 		j, first, end := m.junctions(), m.file.Lines[m.streetOf[s]], m.file.Lines[m.streetOf[s]+1]
@@ -120,7 +120,7 @@ func (m *Map) At(junction Junction) iter.Seq[Position] {
 // SameStreet reports whether two segments are one, or the two directions of one street.
 func (m *Map) SameStreet(a, b Segment) bool { return m.streetOf[a] == m.streetOf[b] }
 
-// StreetName is that of a segment's street alone. It may be empty.
+// StreetName returns the name of a segment's street, without direction or crossing streets. It may be empty.
 func (m *Map) StreetName(s Segment) string { return m.file.Words.at(m.file.Name[m.streetOf[s]]) }
 
 // Named returns the segments of the streets whose names, as search.Fold gives them, pass a test.

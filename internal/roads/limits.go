@@ -14,12 +14,12 @@ import (
 	"github.com/gridline/gridline/internal/streets"
 )
 
-// What a network may be. Together these keep it under 1.5 GB, and bound the work for one reading.
+// The limits of a network. Together they keep it under 1.5 GB, and bound the work for one reading.
 const (
 	MinAccuracyM = 1
 	MaxAccuracyM = 50
 	MaxStreets   = 2_000_000
-	MaxPieces    = 8_000_000 // a line has one for each vertex after its first, and more where those are over 365 m apart
+	MaxPieces    = 8_000_000 // a line has a piece for each vertex after its first, and more where vertices are over 365 m apart
 	MaxLatitude  = 89        // degrees. Nearer to a pole, the scale of longitude changes within a piece.
 	MaxIDBytes   = 200
 	MaxNameBytes = 300

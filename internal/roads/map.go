@@ -48,10 +48,10 @@ func newMap(f mapFile) *Map {
 	return m
 }
 
-// Version is that of the network.
+// Version returns the network's version.
 func (m *Map) Version() string { return m.file.Version }
 
-// Options are those of the network.
+// Options returns the network's options.
 func (m *Map) Options() Options { return m.file.Options }
 
 // Matcher makes the network, which takes about 5 s for a million segments.

@@ -38,7 +38,8 @@ type mapFile struct {
 	Limit, LimitBack, LimitTruck, LimitBus []reading.Speed
 	Lines, WayOffsets                      []uint32 // where its vertices and ways begin, and then the end
 
-	// By segment: its place from 1 among those that would have the same name, as its traffic goes, and how many those are.
+	// By segment: its number, from 1 and in the direction of traffic, among the segments
+	// that would have the same name; and how many such segments there are.
 	Nth, Alike []uint32
 
 	X, Y []int32
@@ -112,7 +113,7 @@ func NewMap(features []api.Street, o Options) (*Map, *Network, error) {
 	return m, n, nil
 }
 
-// numberNamesakes tells apart the segments that have the same name, such as those of a motorway between two junctions.
+// numberNamesakes tells apart the segments that have the same name, such as the segments of a motorway between two junctions.
 func (m *Map) numberNamesakes() {
 	type named struct {
 		name    [4]uint32

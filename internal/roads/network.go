@@ -50,7 +50,7 @@ func New(features []api.Street, o Options) (*Network, error) {
 	return n, nil
 }
 
-// VersionOf returns the version that New would give, after those of its checks that need no index.
+// VersionOf returns the version that New would give. It makes only the checks that need no index.
 func VersionOf(features []api.Street, o Options) (string, error) {
 	if _, err := measure(features, o); err != nil {
 		return "", err

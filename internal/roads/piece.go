@@ -74,7 +74,7 @@ func cut(line [][2]float64) iter.Seq2[grid.Point, grid.Point] {
 	}
 }
 
-// cutEdge yields those of the pieces between two consecutive vertices.
+// cutEdge yields the ends of each piece between two consecutive vertices.
 func cutEdge(a, b grid.Point) iter.Seq2[grid.Point, grid.Point] {
 	return func(yield func(from, to grid.Point) bool) {
 		dx, dy, n := span(a, b)

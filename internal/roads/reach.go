@@ -65,7 +65,7 @@ func appendCellsNear(cells []grid.Cell, g *grid.Grid, from, to grid.Point, radiu
 	return cells
 }
 
-// Cells returns those of a segment, in order. The caller must not change them.
+// Cells returns, in order, the cells within a segment's reach. The caller must not change them.
 func (r *Reach) Cells(s Segment) []grid.Cell { return r.cells[r.starts[s]:r.starts[s+1]] }
 
 // Bytes is the memory that it takes.

@@ -74,7 +74,7 @@ func (n *Network) matchPortable(probes []probe, matches []Match) {
 
 func (n *Network) matchAmong(near []uint32, r *probe) Match {
 	const nothing = math.MaxInt64
-	// These hold a score or a misfit in the upper half and its segment in the lower, so that the least has the lowest segment.
+	// best and fittest hold a score or a misfit in the upper half and its segment in the lower, so that a tie goes to the lowest segment.
 	var best, fittest int64 = nothing, nothing
 	var runnerUp int32 = math.MaxInt32 // the least misfit of the segments other than the fittest
 	for _, i := range near {

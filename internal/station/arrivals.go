@@ -15,7 +15,8 @@ import (
 // An epoch with a late_s keeps each second's arrivals (package ledger) beside its frame, in a store of their own. They
 // are pushed, proved and repaired as frames are. They name vehicles, so they go after the resend horizon.
 
-// arrivalsMargin is how many seconds they outlive the horizon. A second needs those before it in its period, and repair covers half of the margin.
+// arrivalsMargin is by how many seconds arrivals outlive the resend horizon. Decoding a second
+// needs the earlier seconds of its period, and repair covers half of the margin.
 const arrivalsMargin = 2 * (ledger.MaxPeriod + 2)
 
 // arrivalsKind is a framestore.Kind.
@@ -55,7 +56,7 @@ func (g *group) lacksArrivals(e *epoch.Epoch, at reading.Second) bool {
 	return e.Late() > 0 && at >= store.Oldest(series) && !store.Has(series, at)
 }
 
-// belongTogether reports whether some arrivals, if there are any, are those of a frame.
+// belongTogether reports whether the arrivals belong to a frame. Empty arrivals belong to any frame.
 func belongTogether(f *frame.Frame, digest epoch.Hash, arrivals []byte) bool {
 	a, err := ledger.ReadArrivals(arrivals)
 	return len(arrivals) == 0 || err == nil && a.Group == f.Group && a.Second == f.Second && a.Digest() == digest

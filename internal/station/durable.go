@@ -17,7 +17,7 @@ import (
 // A running epoch keeps its own seconds on two disks. So what matters is the past, up to the end of the last epoch
 // that counted on an earlier process of this station, whose disk may since have been emptied or put back from a copy.
 
-// durable returns nil if the disk has all of the group's past that it should. If the station has no seat, those that have must have it.
+// durable returns nil if the disk has all of the group's past that it should. If the station has no seat, the stations with seats must have that past.
 func (g *group) durable(now node.Now) error {
 	s := g.station
 	for i, epochs := 0, g.row().Epochs; i < len(epochs); i++ {

@@ -12,7 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/station/observed"
 )
 
-// A new writer looks at the group's last frames again after this long, by when it has been sent those that it lacked.
+// A new writer looks at the group's last frames again after recallAgainAfter, by when it has been sent the frames that it lacked.
 const recallAgainAfter = 3 * time.Second
 
 // noteFed tells the group's writers that a router has sent a batch, or counts if that is nil.
@@ -66,7 +66,7 @@ func feedersIn(f frame.Frame) frame.Feeders {
 	return f.Feeders
 }
 
-// noteDirectory pings the distant stations whose addresses have come, and ends the watch on those that a directory no longer has.
+// noteDirectory pings the distant stations whose addresses have come, and stops watching stations that the directory no longer lists.
 func (s *Station) noteDirectory(now node.Now, reply *wire.DirectoryReply) {
 	for w := range s.writers {
 		w.tracker.NoteLookedUp(now)

@@ -29,8 +29,8 @@ type group struct {
 
 	lastSaved int // the readings in the newest frame that the station has made or been sent
 
-	sealed       map[reading.Second]*sealedSecond // those in memory
-	resendsUntil time.Duration                    // they are expected to be asked about until then
+	sealed       map[reading.Second]*sealedSecond // the sealed seconds that are in memory
+	resendsUntil time.Duration                    // resends are expected to ask about sealed seconds until then
 	lookups      *lookups.Queue
 	watchers     map[string]time.Duration                // the routers that want to be told of a new writer, and until when
 	offers       map[city.StationID][]ownership.Transfer // by home: the loans that it has last made to this group

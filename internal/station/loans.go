@@ -47,7 +47,7 @@ func (w *writer) followPlan(now node.Now) {
 	w.lendAndTake(now)
 }
 
-// lendAndTake logs the planned loans, and those that other homes have offered, in each open second that lacks them.
+// lendAndTake logs the planned loans, and the loans that other homes have offered, in each open second that lacks them.
 func (w *writer) lendAndTake(now node.Now) {
 	s, g := w.station, w.group
 	w.takeShards()
@@ -76,7 +76,7 @@ func (w *writer) lendAndTake(now node.Now) {
 	}
 }
 
-// lent appends the open seconds' loans of some cells, with those of consecutive seconds joined.
+// lent appends the open seconds' loans of the wanted cells, joining the loans of consecutive seconds.
 func (w *writer) lent(loans []ownership.Transfer, wanted func(grid.Cell) bool) []ownership.Transfer {
 	for _, at := range slices.Sorted(maps.Keys(w.open)) {
 		if second := w.open[at]; second != nil {

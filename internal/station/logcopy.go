@@ -15,15 +15,15 @@ import (
 	"github.com/gridline/gridline/internal/station/ledger"
 )
 
-// Without a late_s, only the two logs of a second can tell which readings were saved in it. A station that starts cannot tell whether
-// its disk is old, and so whether those are still two. So it goes through the seconds within the resend horizon of each epoch at rest that named an earlier
-// process of it. If its own disk lacks one, it asks the other members whether theirs have it (logholders.go), and copies it if only one machine has.
-// After a plain restart that is next to nothing.
+// Without a late_s, only the two logs of a second can tell which readings were saved in it. A station that starts cannot tell whether its disk
+// is old, and so whether two copies of those logs still exist. So it goes through the seconds within the resend horizon of each epoch at rest
+// that named one of its earlier processes. If its own disk lacks a second, it asks the other members whether their disks have it
+// (logholders.go), and copies the second if only one machine has it. After a plain restart there is next to nothing to copy.
 
 // A request is repeated after copyRetry, and its station is passed over after copyPatience.
 const copyRetry, copyPatience = time.Second, 4 * time.Second
 
-// logCopies is a group's part in that.
+// logCopies is a group's state in copying those logs.
 type logCopies struct {
 	copies    map[epoch.ID]*logCopy
 	answering map[heldAsker]bool
@@ -38,11 +38,11 @@ type logCopy struct {
 	periodCopy
 }
 
-// A periodCopy is the work on one period. A second can only be read with those before it in its period,
-// so they are all taken from one member.
+// A periodCopy is the work on one period. A second can only be decoded together with the
+// earlier seconds of its period, so they are all taken from one member.
 type periodCopy struct {
 	checked bool                                // the station has read its own disk
-	missing map[reading.Second]epoch.Hash       // what that lacks, with the digests
+	missing map[reading.Second]epoch.Hash       // the seconds that its own disk lacks, with their digests
 	held    map[city.StationID][]reading.Second // what the members that have replied have
 
 	replies []*wire.LogReply // for its first seconds
@@ -206,7 +206,7 @@ func (g *group) checkOwnDisk(e *epoch.Epoch, c *logCopy, from reading.Second) {
 	})
 }
 
-// keepCopy saves those missing seconds of a member's replies that lead to their digests, and that it vouches for.
+// keepCopy saves each missing second in a member's replies that leads to its digest, and that the member vouches for.
 func (g *group) keepCopy(e *epoch.Epoch, c *logCopy, first reading.Second) {
 	replies, missing, group := c.replies, maps.Clone(c.missing), g.ledger.In(e)
 	coded := group.NewReader(func(at reading.Second) [][]byte { return replies[at-first].Entries })

@@ -13,7 +13,8 @@ import (
 	"github.com/gridline/gridline/internal/station/ledger"
 )
 
-// A station holds a second of an epoch at rest if its own log has all the entries, or it has copied them (logcopy.go). This file serves those.
+// A station holds a second of an epoch at rest if its own log has all the second's entries, or it
+// has copied them (logcopy.go). This file serves held seconds to the other members.
 
 // A heldAsker is a station for which an epoch's log is being read.
 type heldAsker struct {

@@ -22,9 +22,10 @@ import (
 // Seconds therefore stay until they are older than any that was lately asked about, and a stream of resends has the log read only at its start.
 
 const (
-	// They stay until they are so many seconds older, which is more than a sender pauses before it asks about the same second again.
+	// Sealed seconds stay in memory until they are askedAgainWithin seconds older than when they were asked
+	// about, which is longer than a sender pauses before it asks about the same second again.
 	askedAgainWithin = 10
-	// Unless an older one has been asked about within this time, only the newest stays.
+	// Unless an older second has been asked about within resendsLast, only the newest second stays.
 	resendsLast = time.Minute
 	// maxCached bounds the readings that stay in memory for that reason, unless one second alone has more.
 	maxCached = 1 << 21
@@ -118,7 +119,7 @@ func (g *group) load(at reading.Second, done func(node.Now, [][]byte)) {
 	})
 }
 
-// evict drops the seconds that are unlikely to be asked about, and those for which there is no room.
+// evict drops from memory the sealed seconds that are unlikely to be asked about, and the seconds for which there is no room.
 func (g *group) evict(now node.Now) {
 	s, seconds := g.station, g.sealed
 	g.forgetThirdCopies(s.horizon(now))
@@ -134,7 +135,7 @@ func (g *group) evict(now node.Now) {
 	oldest, readings := max(newest-keep, s.horizon(now)), 0
 	for _, at := range slices.Backward(slices.Sorted(maps.Keys(seconds))) {
 		kept := seconds[at]
-		if kept.Second == nil { // Forgetting that would have the log read again, and the batch never passed on.
+		if kept.Second == nil { // The log lacks this second. Forgetting that would have the log read again, and the batch never passed on.
 			if at < s.horizon(now) {
 				delete(seconds, at)
 			}

@@ -8,13 +8,13 @@ import (
 	"github.com/gridline/gridline/internal/station/rounds"
 )
 
-// Each round brings batches from every neighbour, and then their acks. To wake for a message costs several times as much as to handle it.
-// So while more are likely to come the station naps: they wait in their sockets, and are all read when it next wakes.
-// A nap ends with the station's next timer at the latest, so it makes nothing miss a commit or a seal. The pairs' messages end it at once.
+// Each round brings batches from every neighbour, and then their acks. Waking for a message costs several times as much as handling it. So while
+// more messages are likely to come, the station naps: messages wait in their sockets, and are all read when it next wakes. A nap ends with the
+// station's next timer at the latest, so it makes nothing miss a commit or a seal. A message of a pair's log ends a nap at once.
 const (
 	// batchNap is about the time from a round's first step to its commit. Once that step is taken, the nap lasts until the commit itself.
 	batchNap = rounds.ForwardMargin + 15*time.Millisecond
-	// ackNap covers the neighbours' commits, which are a few milliseconds apart. It ends with the last of those, whose ack senders wait for.
+	// ackNap covers the neighbours' commits, which are a few milliseconds apart. It ends with the last of the commits, whose ack senders wait for.
 	ackNap = 30 * time.Millisecond
 	// With more readings a second than this, wake-ups cost little beside them, and a round's batches might not fit in the sockets.
 	mostForNaps = 100_000

@@ -49,7 +49,7 @@ func (w *writer) startObserving(now node.Now) {
 	}
 }
 
-// takeUpNotes keeps those that an earlier writer has carried. It may have logged them too, which errs on the safe side.
+// takeUpNotes keeps the notes that an earlier writer has carried. That writer may have logged them too, which errs on the safe side.
 func (w *writer) takeUpNotes(carried observed.Notes) {
 	for _, n := range carried {
 		n.Through = min(n.Through, w.seat.Mark()+observed.MaxAhead)

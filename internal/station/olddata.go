@@ -105,7 +105,7 @@ func (l ladderStores) ReadSeconds(id city.StationID, from, through reading.Secon
 	})
 }
 
-// lookUpInherited answers a batch from the logs of an earlier version, or reports false if those of this station cannot.
+// lookUpInherited answers a batch from an earlier release's logs, or reports false if this station's copies cannot answer it.
 func (g *group) lookUpInherited(now node.Now, from acks.Origin, b packed.Batch) bool {
 	s := g.station
 	switch statuses, loans := s.old.Lookup(g.id, b); {

@@ -15,9 +15,9 @@ import (
 	"github.com/gridline/gridline/internal/station/router"
 )
 
-// Another group may have a delayed reading already: the borrower of its slot in its own second, or a former home of its cell.
-// The home asks each of those through its router. A former home in turn asks its own borrower. A group answers from sealed seconds,
-// of which it will get no more that could take the reading, so the answer never changes.
+// Another group may already have a delayed reading: the group that borrowed its slot in its own second, or a former home of its cell.
+// The home asks each such group through its router, and a former home in turn asks its own borrower. A group answers only from sealed
+// seconds, once it will get no further second that could take the reading, so its answer never changes.
 
 // asking is what other groups have said about a batch.
 type asking struct {
@@ -25,14 +25,14 @@ type asking struct {
 	askedFor  reading.Second   // the second of arrival when they were first asked
 }
 
-// An other is a group that may have a reading, and the last second in which it may have saved that as a delayed one, or 0.
+// An other is another group that may have a reading. through is the last second in which it may have saved the reading as delayed, or 0.
 type other struct {
 	group   city.GroupID
 	through reading.Second
 	since   reading.Second // it was not the last home before this second
 }
 
-// questions are those for one batch.
+// questions collects what to ask other groups about one batch.
 type questions struct {
 	*judge
 	batch   *delayedBatch

@@ -48,7 +48,7 @@ type past struct {
 // A coverage is the seconds of which an index has something.
 type coverage struct {
 	has   repeats.Seconds
-	tried repeats.Seconds // those, and the ones that the station has lately found that it cannot read
+	tried repeats.Seconds // the seconds in has, and the seconds that the station has lately failed to read
 }
 
 func (c *coverage) add(at reading.Second) {
@@ -56,13 +56,13 @@ func (c *coverage) add(at reading.Second) {
 	c.tried.Add(at)
 }
 
-// restartPast begins the past anew, from the open seconds of the writers. Without one that has a late_s there is none.
+// restartPast begins the group's index of past readings anew, from the writers' open seconds. There is no index unless a writer has a late_s.
 func (g *group) restartPast() {
 	if g.past != nil {
 		g.past.index.Close()
 	}
 	g.past = nil
-	g.returnDelayed() // What was found for them may be of entries that no log has.
+	g.returnDelayed() // What was found for the waiting batches may come from entries that no log has.
 	for _, seat := range g.seats {
 		if seat.writer != nil {
 			seat.writer.indexOpenSeconds()
@@ -178,7 +178,7 @@ func (g *group) failPast(cause error) {
 	g.restartPast()
 }
 
-// dropPunctual frees the punctual readings of the seconds before one. The arrivals have them, should they be needed after all.
+// dropPunctual frees the punctual readings of the seconds before a given second. The arrivals have them, should they be needed after all.
 func (p *past) dropPunctual(before reading.Second) {
 	for at := max(p.droppedBefore, p.index.Oldest()); at < before; at++ {
 		if p.punctual.has.Has(at) && p.index.Len(at) > 0 && p.index.DropPunctual(at) {

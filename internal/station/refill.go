@@ -27,7 +27,7 @@ const hurriedFor = 2 * delayedPatience
 // indexedAtOnce is about how many readings one such step takes.
 const indexedAtOnce = 1 << 15
 
-// refilling is a past's part in that.
+// refilling is the state of refilling a group's index of past readings from its arrivals.
 type refilling struct {
 	wantedFrom     reading.Second // the delayed readings that arrived from here on
 	wantedPunctual repeats.Seconds

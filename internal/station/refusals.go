@@ -9,7 +9,8 @@ import (
 	"github.com/gridline/gridline/internal/station/router"
 )
 
-// refusals are those of the last one to two minutes, for the cluster's status. A rate alone would miss a feed that is polled.
+// refusals counts the readings that were turned away in the last one to two minutes, for
+// the cluster's status. A rate alone would miss a feed that is polled.
 type refusals struct {
 	undecoded atomic.Int64 // readings that ingest has called invalid, and that are not counted below yet
 

@@ -25,7 +25,7 @@ const (
 	// A loan starts on a second boundary, so reporting a few tenths of a second earlier can start it a whole second earlier.
 	steepRise  = 10_000
 	urgentSpan = 450 * time.Millisecond
-	// busiestCells is how many cells of a group are reported, besides those with loans.
+	// busiestCells is how many cells of a group are reported, besides the cells with loans.
 	busiestCells = 32
 )
 

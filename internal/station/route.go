@@ -20,7 +20,7 @@ import (
 // the other epoch, and for a while after a switch it is asked about seconds that its log lacks. It passes those on to the
 // members of the epoch that holds their second, and the ack goes straight to the router.
 
-// receiveForward takes a router's batches, or sends back those whose group the station does not write.
+// receiveForward takes a router's batches, and sends back the batches of groups that the station does not write.
 func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 	for _, b := range f.Batches {
 		from := acks.Origin{Router: sender, ID: b.ID, Lent: b.Lent, Through: b.Through}
@@ -208,7 +208,7 @@ func (g *group) announce(router string) {
 	g.station.replies.Announce(router, wire.Leader{Group: g.id, Station: g.station.ID})
 }
 
-// announceToAll tells the station's own router, and those that have asked, that it has become the writer.
+// announceToAll tells the station's own router, and the routers that have asked, that the station has become the group's writer.
 func (g *group) announceToAll(now node.Now) {
 	g.station.router.SetLeader(now, g.id, g.station.name)
 	for _, watcher := range slices.Sorted(maps.Keys(g.watchers)) {

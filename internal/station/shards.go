@@ -26,9 +26,9 @@ type release struct {
 
 // moving is a writer's part in the moves that concern its seconds.
 type moving struct {
-	shards []city.ShardID // those that its epoch lists or that it is taking, in order
+	shards []city.ShardID // the shards that its epoch lists or that it is taking, in order
 	taking []shardMove
-	given  []shardMove // its epoch has given these up
+	given  []shardMove // the shards that its epoch has given up
 }
 
 type shardMove struct {

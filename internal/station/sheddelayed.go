@@ -29,7 +29,7 @@ const (
 	lotCopies = 8
 )
 
-// heldLots is a writer's part in that.
+// heldLots is what a writer holds of the lots of shed delayed readings.
 type heldLots struct {
 	sheds  []wire.DelayedShed // yet to be logged
 	logged map[lotID]loggedLot

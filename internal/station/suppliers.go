@@ -15,9 +15,9 @@ import (
 // every round. Its acks are gathered, so that it gets one message from a writer in each.
 
 const (
-	// The acks of a second's last readings go with those of the next round, or so long after its commit. All answers are being made in between.
+	// The acks of a second's last readings go with the acks of the next round, or ackWait after the commit. All answers are being made in between.
 	ackWait = 50 * time.Millisecond
-	// supplierSpan is how long after its last delayed batch a router is treated so.
+	// supplierSpan is how long after its last delayed batch a router counts as a supplier.
 	supplierSpan = 2 * time.Second
 )
 

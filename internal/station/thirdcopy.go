@@ -13,10 +13,10 @@ import (
 // Without a late_s, only a second's entries tell which readings were saved in it. So that resends can be answered while both of the pair
 // are away, the writer sends the spare each sealed second's entries with its frame. The spare keeps them in memory until the resend horizon.
 
-// maxThirdCopyBytes bounds those of one group. The oldest go first.
+// maxThirdCopyBytes bounds one group's third copies. The oldest go first.
 const maxThirdCopyBytes = 64 << 20
 
-// A thirdCopy is the entries of one second, which may need those before it in its period.
+// A thirdCopy is the entries of one second, which may need the earlier seconds of its period to be decoded.
 type thirdCopy struct {
 	epoch   epoch.ID
 	entries [][]byte

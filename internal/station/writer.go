@@ -43,7 +43,7 @@ type writer struct {
 	seat    *seat
 	term    uint32
 
-	open     map[reading.Second]*ledger.Second // those after finished that have been used
+	open     map[reading.Second]*ledger.Second // the seconds after finished that have been used
 	closed   reading.Second                    // no reading is added up to here
 	finished reading.Second                    // the frames up to here are final, and have been delivered
 
@@ -141,7 +141,7 @@ func (w *writer) takeUpLog() {
 	}
 }
 
-// resetCoder begins a dictionary, after the seconds that have readings. A new backup has those without one.
+// resetCoder begins a new dictionary, after the seconds that have readings. A new backup has those seconds without a dictionary.
 func (w *writer) resetCoder() {
 	first := w.closed + 1
 	for at, second := range w.open {
@@ -229,15 +229,15 @@ func (w *writer) refuse(now node.Now, from acks.Origin, b packed.Batch) {
 
 func (w *writer) grid() *grid.Grid { return &w.station.view.City.Grid }
 
-// hasRoom reports whether so many more bytes would be on both disks soon enough. A batch of any size may go first.
-// Routers are asked to shed well before there is none. But what they have held, as during a switch, arrives all at once.
+// hasRoom reports whether the given further bytes would be on both disks soon enough. A batch of any size may go first. Routers are
+// asked to shed well before the room runs out. But what they have held, as during a switch, arrives all at once.
 func (w *writer) hasRoom(bytes int) bool {
 	waiting, room := len(w.queue)+w.pendingBytes, maxQueue
 	if w.slowCommits >= 2 {
 		room = maxInflight
 	}
 	if width := w.station.meter.UplinkLimit(); width > 0 {
-		soon := int(width * admission.MaxUplinkWait.Seconds()) // With their frames so many take about twice that long.
+		soon := int(width * admission.MaxUplinkWait.Seconds()) // With their frames, that many bytes take about twice as long.
 		room = min(room, w.pendingBytes+soon, 4*soon)
 	}
 	return waiting == 0 || waiting+bytes <= room
@@ -298,8 +298,7 @@ func secondsOf(batches []packed.Batch) (seconds []reading.Second) {
 	return seconds
 }
 
-// accept appends or refuses the queued batches of one second, and sets them to nil.
-// Those beyond the mark are left to wait for it.
+// accept appends or refuses the queued batches of one second, and sets them to nil. Batches beyond the mark are left to wait for the mark to rise.
 func (w *writer) accept(now node.Now, at reading.Second, batches []packed.Batch) {
 	second := w.second(at)
 	if second == nil && at > w.closed && w.seat.End() == 0 {
@@ -432,7 +431,7 @@ func (w *writer) follow(now node.Now) bool {
 func (w *writer) noteCommit(took time.Duration) {
 	large := w.pendingBytes > minQueue
 	if large {
-		w.station.admission.NoteWait(took - w.station.schedule.Interval()) // for so long it has kept the next round waiting
+		w.station.admission.NoteWait(took - w.station.schedule.Interval()) // the time for which it has kept the next round waiting
 		inTime := int(int64(w.pendingBytes) * int64(fullCommitTime) / int64(max(took, time.Millisecond)))
 		w.fullCommit = min(max(minFullCommit, (w.fullCommit+inTime)/2), maxFullCommit)
 	}

@@ -15,19 +15,19 @@ import (
 //
 //   - It ends half-way to any road beside it whose traffic it would count.
 //   - It has a gap where the two are too close to be told apart, as where a ramp joins.
-//   - It also stays out of reach of the position errors on a greater or faster road. A few of those can outnumber a side street's own readings.
-//   - If too little is left, it is mixed: its figures are those of both roads.
+//   - It also stays out of reach of the position errors on a greater or faster road. A few such errors can outnumber a side street's own readings.
+//   - If too little is left, it is mixed: its figures describe both roads.
 const (
 	sampleStep = 5 // metres
 
 	// parallelTurn is the 45 degrees that a direction takes in, and some for the error of a heading.
 	parallelTurn = 55
 
-	// A corridor has one width. It gives up this share of its length at most, for being wider along the rest.
+	// A corridor has one width. It gives up at most spareLength of its length in order to be wider along the rest.
 	spareLength = 0.1
-	// It is mixed if under this share of its length can be told apart.
+	// A corridor is mixed if under leastLength of its length can be told apart.
 	leastLength = 0.25
-	// A part between two gaps that is shorter than this would see few vehicles but those that stand.
+	// A part between two gaps that is shorter than shortestPart would see hardly any vehicles except standing ones.
 	shortestPart = 10 // metres
 )
 

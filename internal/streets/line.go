@@ -76,7 +76,7 @@ func (l Line) Bounds() grid.Box {
 	return box
 }
 
-// At returns the point so many metres along the line, and the index of the vertex that ends its segment.
+// At returns the point at a distance along the line, and the index of the vertex that ends its segment.
 func (l Line) At(metres float64) (p Point, next int) {
 	for next = 1; next < len(l); next++ {
 		length := Distance(l[next-1], l[next])

@@ -21,7 +21,7 @@ type Stretch struct {
 	street string // its id, for a piece of road
 }
 
-// widths are those of corridors, by kind of street. They leave room for the error of a satellite position.
+// widths are the corridors' widths in metres, by kind of street. They leave room for the error of a satellite position.
 var widths = []float64{40, 35, 30, 30, 25, 20}
 
 // Stretches returns each direction in which traffic may follow the streets. Its limit is the highest that any of the classes has there.
@@ -46,7 +46,7 @@ func Stretches(streets []api.Street, classes ...string) (all []Stretch) {
 // Unnamed stands for the name of a street that has none.
 const Unnamed = "Unnamed road"
 
-// AppendName adds what people call one direction of a street, which runs from one crossing street to another. Those may be unknown.
+// AppendName adds what people call one direction of a street, which runs from one crossing street to another. Either crossing street may be empty.
 func AppendName(b []byte, street, compass, from, to string) []byte {
 	b = append(append(append(b, street...), ' '), compass...)
 	switch {
@@ -74,7 +74,7 @@ func limitFor(classes []string, p api.StreetProperties, general float64) (highes
 	return cmp.Or(highest, general)
 }
 
-// QueryID is that of the query for all of a city's streets.
+// QueryID is the id of the query for all of a city's streets.
 const QueryID = "streets"
 
 // Labels returns that query's. Each segment adds its kind of road.

@@ -14,7 +14,7 @@ type evidence struct {
 	best      *view.OldCopy    // nil if there is no copy
 	holders   []city.StationID // of copies that end where best does
 	voters    []city.StationID
-	silent    []city.StationID // those of them that have not reported
+	silent    []city.StationID // the voters that have not reported
 	lost      bool             // entries that were committed may be in no copy
 	used      reading.Second   // the newest second in any copy
 	borrowers []city.StationID // in any copy

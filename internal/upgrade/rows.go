@@ -27,7 +27,7 @@ type raftRow struct {
 	Vouched []struct{ End, RanThrough reading.Second } // seconds in which two logs may have saved readings
 }
 
-// Group completes a row that was decoded from some stored bytes, if an earlier version wrote those.
+// Group completes a group's row that was decoded from stored, if an earlier release wrote the row.
 func Group(g *view.Group, stored []byte) error {
 	if len(g.Epochs) > 0 || g.Inherited != nil {
 		return nil

@@ -115,7 +115,7 @@ func (s *Settler) end(now time.Duration, present reading.Second, id city.Station
 }
 
 func settle(log *view.OldLog, e evidence) {
-	log.Voters = union(log.Voters, e.voters) // A row of format 1 lacks those that were leaving.
+	log.Voters = union(log.Voters, e.voters) // A row of format 1 lacks the voters that were leaving.
 	if log.End == 0 || !e.whole() {
 		return
 	}
@@ -162,7 +162,7 @@ func (s *Settler) Describe(id city.StationID) string {
 	return prefix + "being settled."
 }
 
-// Count returns how many groups have a log that is not settled, and for how many of those waiting will not help.
+// Count returns how many groups have a log that is not settled, and for how many of them waiting will not help.
 func (s *Settler) Count() (inDoubt, lost int) {
 	for id := range s.view.Groups {
 		if doubted, isLost, _ := s.doubts(id); doubted {

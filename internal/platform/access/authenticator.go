@@ -45,7 +45,7 @@ func NewAuthenticator(server *http.Server, l net.Listener) net.Listener {
 type connState struct {
 	socket    *countedConn
 	conn      *Conn
-	principal *Principal // of its last request that had one
+	principal *Principal // of its last authenticated request
 	leave     func()
 	hijacked  bool
 }

@@ -11,9 +11,9 @@ import (
 const (
 	// connectionBytes is about the most that a connection holds outside any other limit: its buffers, its stack, a header and a small body.
 	connectionBytes = 100 << 10
-	// So many that have no goroutine and no buffers count as one.
+	// polledPerPlace connections that have no goroutine and no buffers count as one connection.
 	polledPerPlace = 4
-	// A token that has only fewConnections loses none to another.
+	// A token with at most fewConnections never loses a connection to another token.
 	fewConnections = 8
 	// mostClosing is how many connections may have lost their places and still hold their memory.
 	mostClosing = 64
@@ -64,13 +64,13 @@ func (c *Conn) closed() <-chan struct{} {
 	return c.open.Done()
 }
 
-// A connectionPool limits the connections of all tokens but the root together. When it is full, the token that uses most of its own limit
-// gives way to one that uses less, so that those who came first cannot lock the others out. It is safe for concurrent use.
+// A connectionPool limits the connections of all tokens together, except the root token's. When the pool is full, the token that uses most of its
+// own limit gives way to a token that uses less, so that early comers cannot lock the others out. It is safe for concurrent use.
 type connectionPool struct {
 	mu            sync.Mutex
 	most          int // 0 for no limit
 	open, closing int
-	polled        int                       // of the open ones
+	polled        int                       // how many of the open connections are polled
 	byToken       map[*Principal]*list.List // of *place, the oldest first
 }
 

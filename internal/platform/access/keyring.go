@@ -36,7 +36,7 @@ func (k *Keyring) Disabled() bool { return k.rootDigest == "" }
 // Root returns the root token's digest.
 func (k *Keyring) Root() Digest { return k.rootDigest }
 
-// ApplyView takes the tokens from among all the records there are, and revokes those that have gone.
+// ApplyView loads the tokens from the view's records, and revokes tokens whose records have gone.
 func (k *Keyring) ApplyView(records map[string][]byte) {
 	k.mu.Lock()
 	defer k.mu.Unlock()

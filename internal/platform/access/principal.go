@@ -76,7 +76,7 @@ func newPrincipal(r Record, record string, connections *connectionPool) *Princip
 // Limited reports whether the token has limits, as all but the root do.
 func (p *Principal) Limited() bool { return p.revoke != nil }
 
-// Digest is that of the token's secret. It is empty for the root.
+// Digest returns the digest of the token's secret. It is empty for the root token.
 func (p *Principal) Digest() Digest { return p.digest }
 
 // Has reports whether the token has all of some rights.

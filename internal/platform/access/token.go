@@ -58,7 +58,7 @@ func (r Rights) Names() []string {
 	return names
 }
 
-// RightsOf reads a grant's rights. A name that it does not know gives none.
+// RightsOf reads a grant's rights. An unknown name gives no right.
 func RightsOf(names []string) (r Rights) {
 	for i, known := range rightNames {
 		for _, name := range names {
@@ -88,7 +88,7 @@ func KeyOf(name string, digest Digest) string {
 	return RecordPrefix + name
 }
 
-// IsRecord reports whether a key is that of a token's record.
+// IsRecord reports whether a key names the record of a token or a session.
 func IsRecord(key string) bool {
 	return strings.HasPrefix(key, RecordPrefix) || strings.HasPrefix(key, SessionPrefix)
 }

@@ -17,7 +17,7 @@ import (
 
 const mount = "sys/fs/cgroup"
 
-// Cores returns how many cores this process may use by its quota, which is infinite if it has none.
+// Cores returns how many cores this process may use by its quota, or infinity if it has no quota.
 func Cores() float64 { return cores(os.DirFS("/")) }
 
 // cores takes the lowest quota of the process's cgroup and its ancestors: a systemd slice's quota applies to all

@@ -8,24 +8,24 @@ import (
 )
 
 const (
-	// A clock is slow if it is further behind than this.
+	// A clock is slow if it is more than maxLag behind.
 	maxLag = 2 * tolerance
 	// askCentreEvery is how often a station whose clock is right compares it again.
 	askCentreEvery = 10 * time.Second
 )
 
-// Centre tells a station whether the clocks around it are slow.
+// Centre tells a station whether the clocks around it are slow, by comparing them with the data centre's.
 //
-// A box without a clock battery starts at the time at which it stopped. After a power cut, neighbours then agree with each other
-// on a time that is past, and only the centre knows better. But the centre's clocks may be the ones that are wrong. So once the
-// station's own clock has agreed with them, they count only up to that time, carried forward. No second is sealed by them.
+// A box without a clock battery starts at the time at which it stopped. After a power cut, neighbours then agree with each other on a time that is
+// past, and only the centre knows better. But the centre's clocks may be the wrong ones. So once the station's own clock has agreed with the
+// centre's, the centre's count only up to that agreed time, carried forward. No second is ever sealed by the centre's clocks.
 type Centre struct {
 	known   bool
 	heardAt time.Duration
 	offset  int64 // of the centre's time
 
 	agreed       bool
-	agreedOffset int64 // of the station's own clock, when it last agreed with that
+	agreedOffset int64 // of the station's own clock, when it last agreed with the centre's time
 }
 
 // Sample takes the centre's time from a coordinator. A message that has waited shows it too early, which can only hide a lag.

@@ -106,9 +106,9 @@ func (c *Leader) Known(now node.Now, samples Samples, elected time.Duration) boo
 	return c.agreed && !doubtful() || now.Mono-max(elected, c.validFrom) > 2*limits.NodeTimeout
 }
 
-// Confirmed returns the cluster's time as the stations' clocks back it, given those of the live ones, or false if they never have.
-// The estimate follows the centre's clocks while few stations report. Those may all be ahead, and a query that was dated by them
-// would have no window for that long.
+// Confirmed returns the cluster's time as the stations' clocks back it, given the live stations' clocks, or false if
+// stations have never backed it. The ordinary estimate follows the centre's clocks while few stations report. The centre's
+// clocks may all be ahead, and a query that was dated by them would have no window for that long.
 func (c *Leader) Confirmed(now node.Now, stations []int64) (millis int64, known bool) {
 	mono := now.Mono.Milliseconds()
 	estimate := c.Millis(now)

@@ -19,12 +19,13 @@ const (
 	followsWithin = 5 * time.Second
 )
 
-// Leap tells a station that its clock has leapt ahead, and that no clock which can be believed has borne that out.
+// Leap tells a station that its clock has leapt ahead, and that no trustworthy clock has confirmed the leap.
 //
-// Stations may share a source of time, and then agree on its error. But seconds that they seal early are lost, even once their clocks are back,
-// whereas to ignore a true leap costs time only while that lasts. The monotonic clock alone cannot tell a false leap from a correction, or from
-// the end of a suspension. The stations' time can, since it follows a leap only with the centre's clocks ([IsFalseLeap]). So can a peer or a merger that has not leapt.
-// With none to ask, a leap is followed after vouchesFor, since stations must go on without the centre.
+// Stations may share a source of time, and then agree on its error. Seconds that they seal early are lost, even once their clocks
+// are back, whereas ignoring a true leap only delays answers for as long as it is ignored. The monotonic clock alone cannot tell a
+// false leap from a correction, or from the end of a suspension. The coordinators' estimate of the stations' time can, since it
+// follows a leap only together with the centre's clocks ([IsFalseLeap]). So can a peer or a merger that has not leapt. With nobody
+// to ask, a leap is followed after vouchesFor, since stations must go on without the centre.
 type Leap struct {
 	offset    int64         // of the time that it goes by if it has leapt; 0 until its clock has agreed with the stations' time
 	vouchedAt time.Duration // when another clock last bore that out
@@ -34,7 +35,7 @@ type Leap struct {
 	centreUntil time.Duration // a merger that has leapt too counts only from then on
 
 	own      int64         // the offset of its clock at the last sample
-	ownSince time.Duration // the first sample with that
+	ownSince time.Duration // the first sample with that offset
 }
 
 // Sample takes the stations' time from a coordinator.

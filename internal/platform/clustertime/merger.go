@@ -18,7 +18,7 @@ const (
 	maxEarly = 2000
 	// minStep is the least step back of the wall clock, in milliseconds, that is followed at once.
 	minStep = 2000
-	// A merger that starts waits for a frame to tell it the time, unless the grace is longer than this.
+	// A merger that starts waits for a frame to tell it the time, unless the grace is longer than longGrace.
 	longGrace = 5 * time.Second
 	// Every healthy group delivers a frame within frameInterval.
 	frameInterval = 1200 * time.Millisecond

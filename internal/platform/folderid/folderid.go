@@ -38,7 +38,7 @@ type Folder struct {
 	State State
 }
 
-// Open reads a folder's id. If it needs a new one, that is made from random, and RestoredFile is removed.
+// Open reads a folder's id. If the folder needs a new id, it is made from random, and RestoredFile is removed.
 func Open(d disk.Folder, random uint64) (Folder, error) {
 	names, err := d.List()
 	if err != nil {

@@ -34,7 +34,8 @@ func Remove(dir string) error {
 // MarkOf returns the path of the file which says that a cluster has been started from a city file. It outlasts the loss of that cluster's folders.
 func MarkOf(cityFile string) string { return cityFile + ".founded" }
 
-// ClaimCity makes that mark, and reports whether it is new. If it cannot be made, an earlier cluster could not have made it either.
+// ClaimCity makes the mark beside a city file (see MarkOf), and reports whether the mark is new.
+// If the mark cannot be made, an earlier cluster could not have made it either.
 func ClaimCity(cityFile string) bool {
 	mark, err := os.OpenFile(MarkOf(cityFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	return err == nil && errors.Join(mark.Close(), disk.SyncFolder(filepath.Dir(cityFile))) == nil

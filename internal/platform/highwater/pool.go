@@ -19,7 +19,7 @@ func (p *Pool[T]) Get() *Pooled[T] {
 	return new(Pooled[T])
 }
 
-// Put ends a use, which needed so many bytes of a capacity.
+// Put returns a value to the pool, unless its capacity has been far more than its uses needed.
 func (p *Pool[T]) Put(x *Pooled[T], used, capacity int) {
 	if !x.use.Oversized(used, capacity, 32) {
 		p.pool.Put(x)

@@ -46,7 +46,7 @@ const (
 
 // A Handler is told what arrives. Its methods are called from many goroutines.
 type Handler interface {
-	// Receive must not keep the slice. A handler that calls SetCluster while messages wait for it must drop those that are then Foreign.
+	// Receive must not keep the slice. A handler that calls SetCluster while messages wait for it must drop the messages that are then Foreign.
 	Receive([]Arrival)
 	Lost(peer string)
 }

@@ -26,7 +26,7 @@ type peer struct {
 	name string
 
 	incarnation atomic.Int64 // of the process that holds the name; 0 if that is not known
-	urgent      atomic.Bool  // a message of a pair's log is among those that wait, and every answer waits for that
+	urgent      atomic.Bool  // a message of a pair's log is in the queue, and every answer waits for such messages
 
 	mu        sync.Mutex
 	conns     []*conn // two when both sides dialled at once; the last one is written to

@@ -19,7 +19,7 @@ const (
 	readBudget = 4 << 20
 	// trustedLength is how much memory a message gets on the word of its length. Beyond that it grows with the bytes that arrive.
 	trustedLength = 2 << 20
-	// A connection stays urgent until it has brought so many other messages since the last of a pair's.
+	// A connection stays urgent until urgentFor other messages have come since the last message of a pair's log.
 	urgentFor = 32
 )
 
@@ -51,8 +51,8 @@ func (m *Mesh) startReader() (*reader, error) {
 	return r, nil
 }
 
-// startReading gives a connection to the shared reader. One between two nodes of the centre gets its own, since those
-// are few, and their messages can take long to decode.
+// startReading gives a connection to the shared reader. A connection between two nodes of the centre gets a
+// reader of its own, since such connections are few, and their messages can take long to decode.
 func (m *Mesh) startReading(c *conn) (err error) {
 	r := m.shared
 	c.ownsReader = trust.RoleOf(m.self.Name) != view.Station && trust.RoleOf(c.remote.Name) != view.Station

@@ -10,17 +10,17 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// stagedQueries are the pieces that have come ahead of their update, as differences from the view. They are void once that changes.
+// stagedQueries are the pieces of queries that have come ahead of their update, as differences from the view. They are void once the view changes.
 type stagedQueries struct {
 	wire.QueryTransfer
 	asOf int64 // the latest of any piece
 
 	put           map[string]*view.Query
 	kept, dropped map[string]bool
-	bytes         int // of those in put
+	bytes         int // of the queries in put
 }
 
-// add takes a piece that continues the transfer or begins another, and ignores any other.
+// add takes a piece that continues the current transfer or begins a new transfer, and ignores any other piece.
 func (s *stagedQueries) add(v *view.View, p *wire.QueryPiece) {
 	switch {
 	case p.AsOf <= v.Revision || p.Since > v.Revision:

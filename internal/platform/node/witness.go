@@ -17,7 +17,7 @@ import (
 const (
 	// WitnessFile is in the node's folder.
 	WitnessFile = "seen-revision"
-	// The least time between two writes. A station's syncs compete with those of its readings.
+	// The least time between two writes. It is longer at a station, where each sync competes with the syncs of readings.
 	witnessGap, stationWitnessGap = 100 * time.Millisecond, 10 * time.Second
 )
 

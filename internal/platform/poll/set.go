@@ -19,7 +19,8 @@ var start = time.Now()
 
 func now() time.Duration { return time.Since(start) }
 
-// A Set is some sockets, each with a value. Only one goroutine at a time may call Ready or Wait, and any may call the rest.
+// A Set is sockets that are polled together, each with a value. Only one goroutine at a
+// time may call Ready or Wait. Any goroutine may call the other methods.
 type Set[T any] struct {
 	system *system
 	look   func(uintptr) bool // lookOrArm, which is made a function only once
@@ -34,7 +35,7 @@ type Set[T any] struct {
 	parked  bool                // a goroutine sleeps in Wait
 
 	wakeAt, napUntil time.Duration
-	armedAt          time.Duration // what the system has been told of those
+	armedAt          time.Duration // the time for which the system's timer is set
 	armedNap         bool
 }
 
@@ -167,7 +168,7 @@ func (s *Set[T]) Wait() (ready []T, open bool) {
 	return s.ready, true
 }
 
-// Rang reports whether the time of WakeAfter had come when Wait last returned. It is for the caller of that.
+// Rang reports whether the time of WakeAfter had come when Wait last returned. Only Wait's caller may use it.
 func (s *Set[T]) Rang() bool { return s.rang }
 
 func (s *Set[T]) lookOrArm(uintptr) (done bool) {

@@ -75,7 +75,8 @@ const (
 	slowAdvance = 20 * time.Millisecond
 	// Waiting callers put off an Advance for at most maxAdvanceDelay.
 	maxAdvanceDelay = 200 * time.Millisecond
-	// The wall clock has whole milliseconds, so repeated requests for one wall time differ by up to timerTolerance. Those do not reset the timer.
+	// The wall clock has whole milliseconds, so repeated requests for one wall time differ
+	// by up to timerTolerance. Such small differences do not reset the timer.
 	timerTolerance = time.Millisecond
 )
 
@@ -124,7 +125,7 @@ func (p *Process) addressOf(name string) string {
 // Queued implements node.Env.
 func (p *Process) Queued(to string) int { return p.mesh.Queued(to) }
 
-// Nap is that of the mesh, until a time on the logic's monotonic clock. It is for a station.
+// Nap calls the mesh's Nap, until a time on the state machine's monotonic clock. Only stations use it.
 func (p *Process) Nap(until time.Duration) { p.mesh.Nap(until - time.Since(p.startedAt)) }
 
 // Background implements node.Env.

@@ -27,7 +27,7 @@ func (p *Process) LimitMemory(megabytes int) int {
 	return limit
 }
 
-// The least memory with which a role holds all that it may be sent, as its machine would be sold. The kernel keeps some of that.
+// The least memory with which a role can hold all that it may be sent. The figures are a machine's nominal size, of which the kernel keeps a part.
 const (
 	LeastStationMB     = 512
 	LeastCoordinatorMB = 1024
@@ -61,7 +61,7 @@ func collectWithin(limit int) {
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(limit/100*85)))
 }
 
-// availableMemory is that of the control group, or of the whole machine.
+// availableMemory returns the memory of the process's cgroup, or of the whole machine.
 func availableMemory() int { return min(cgroup.Memory(), 2*systemMemoryLimit()) }
 
 // connectionMemory is what a node that is told no limit gives to connections.
@@ -99,8 +99,9 @@ func EarlyCollector() func(rush bool) (lenient bool) {
 	}
 }
 
-// GarbageLimiter returns a function to call now and then. It lets garbage grow to a percentage of the heap, but to less of one
-// that is mostly buffers without pointers, since those add nothing to the cost of a collection. In a rush it lets the heap treble. GOGC overrides it.
+// GarbageLimiter returns a function to call now and then, which tunes the garbage collector. It lets garbage grow to a
+// percentage of the heap. The percentage is lower for a heap that is mostly buffers without pointers, since such buffers
+// add nothing to the cost of a collection. In a rush it lets the heap treble. GOGC overrides it.
 func GarbageLimiter(percent int) func(rush bool) {
 	if os.Getenv("GOGC") != "" {
 		return func(bool) {}
@@ -132,7 +133,8 @@ func LimitGarbage(percent int) {
 	again(false)
 }
 
-// garbagePercent is for a heap of which so many bytes are live, and so many must be scanned. It moves in steps, since each change stops the world.
+// garbagePercent returns the GOGC value for a heap with the given live bytes, and bytes that
+// must be scanned. It moves in steps, since each change stops the world.
 func garbagePercent(most, live, scanned int) int {
 	const (
 		ofBuffers, step = 15, 5

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A station forwards readings to about eight groups, whose ids are nearly always among those of this many nearest stations.
+	// A station forwards readings to about eight groups, which nearly always belong to its nearestStations nearest stations.
 	nearestStations = 12
 	// dialPause is the mean pause after a dial. It spreads the handshakes out, and two stations seldom dial each other at once.
 	dialPause = 50 * time.Millisecond

@@ -33,7 +33,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/trust"
 )
 
-// A Process is one node. It implements node.Env, through which its logic sends messages and starts background work.
+// A Process is one node. It implements node.Env, through which its state machine sends messages and starts background work.
 type Process struct {
 	Self    view.Node
 	Log     *slog.Logger
@@ -71,7 +71,7 @@ type Process struct {
 	oneThread       atomic.Bool
 	waiting         atomic.Int32  // callers of Do that wait for the lock
 	advanced        time.Duration // when the last Advance ended
-	noAdvanceBefore time.Duration // there is no Advance before this
+	noAdvanceBefore time.Duration // there is no Advance before this time
 }
 
 // headerTimeout is how long a client may take over a handshake, and over a request's header.

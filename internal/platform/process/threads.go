@@ -19,11 +19,11 @@ const (
 	threadsKeptFor = 30 * time.Second
 )
 
-// threads follows how many cores a node could use. It belongs to the logic.
+// threads tracks how many cores a node could use. It belongs to the node's state machine.
 type threads struct {
 	elastic bool
 	count   int
-	needed  time.Duration // when so many last were
+	needed  time.Duration // when count threads were last needed
 
 	locked time.Duration // for how long the logic has run in this period
 	began  time.Duration

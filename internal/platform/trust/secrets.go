@@ -30,7 +30,7 @@ func (s Secrets) Of(node string) Files {
 	return Files{CA: s.CA(), Cert: s.file(node + ".pem"), Key: s.file(node + ".key")}
 }
 
-// HasCA reports whether the folder is that of a cluster with TLS.
+// HasCA reports whether the folder has a certificate authority, as the folder of a cluster with TLS does.
 func (s Secrets) HasCA() bool { return exists(s.CA()) }
 
 func (s Secrets) caKey() string           { return s.file("ca.key") }
@@ -41,7 +41,7 @@ func exists(path string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// MakeRootToken makes the root token, unless there is one, and writes its digest beside it.
+// MakeRootToken makes the root token, unless it exists, and writes its digest beside it.
 func (s Secrets) MakeRootToken() error {
 	if !exists(s.RootToken()) {
 		if err := write(s.RootToken(), []byte(access.NewSecret()+"\n")); err != nil {

@@ -39,8 +39,8 @@ type Answers struct {
 	Answers []byte         // in the encoding of package answer
 	Trace   *trace.Trace   `cbor:",omitempty"` // of live answers, and not in a replay
 
-	MaskChanges int                `cbor:",omitempty"` // how many the merger knew of when it made the batch, in all groups
-	Masked      []view.SecondRange `cbor:",omitempty"` // as view.View.Masked, after those
+	MaskChanges int                `cbor:",omitempty"` // how many changes of masks, in all groups, the merger knew of when it made the batch
+	Masked      []view.SecondRange `cbor:",omitempty"` // view.View.Masked after those changes
 }
 
 // ReplayRequest asks for the batches From to To inclusive, which a gateway missed.
@@ -82,7 +82,7 @@ type CellSpeedsReply struct {
 	ID      uint64
 	End     reading.Second
 	Seconds int
-	Cells   []grid.Cell // those with readings
+	Cells   []grid.Cell // the cells with readings
 	Counts  []uint32
 	Medians []reading.Speed
 	Silent  []city.StationID // groups that are missing

@@ -38,7 +38,7 @@ type FrameDigests struct {
 	HandoffID uint64 `cbor:",omitempty"` // the sender has left the group, and wants this number back in a HandoffAck
 	Restored  bool   `cbor:",omitempty"` // the sender is a member that votes, and has copied what the other members have
 
-	// The sender has synced all that it will ever make of the group's epochs up to Epoch, but for those in Unfinished.
+	// The sender has synced all that it will ever make of the group's epochs up to Epoch, except for the epochs in Unfinished.
 	Epoch      uint32   `cbor:",omitempty"`
 	Unfinished []uint32 `cbor:",omitempty"`
 	Preserving bool     `cbor:",omitempty"` // it has yet to sync what it can make of an epoch in doubt
@@ -50,7 +50,7 @@ type HandoffAck struct {
 	HandoffID uint64
 }
 
-// RepairRequest asks for a group's frames of the seconds From to To inclusive, other than those with the checksums in Have.
+// RepairRequest asks for a group's frames of the seconds From to To inclusive, except the frames whose checksums are in Have.
 type RepairRequest struct {
 	ID uint64
 	Series

@@ -43,7 +43,7 @@ func (c *coder) uvarint(v uint64) uint64 {
 	return v
 }
 
-// length is that of some items, of at least a byte each.
+// length codes the length of a list whose items take at least a byte each.
 func (c *coder) length(n int) int {
 	v := c.uvarint(uint64(n))
 	if c.out == nil && v > uint64(len(c.in)) {

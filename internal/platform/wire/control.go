@@ -31,8 +31,8 @@ type Heartbeat struct {
 	Revision  int64      // of the node's view
 	Seen      Seen       `cbor:",omitzero"` // from a station, only while it looks for the leader
 	Clock     int64      // Unix milliseconds
-	Leap      int64      `cbor:",omitempty"` // from a station: how much of that is a leap which it ignores
-	Granted   int64      `cbor:",omitempty"` // from a station that gets no grants: the time in its last, carried on by its monotonic clock
+	Leap      int64      `cbor:",omitempty"` // from a station: how much of Clock is a leap which it ignores
+	Granted   int64      `cbor:",omitempty"` // from a station that gets no grants: the time in its last grant, carried on by its monotonic clock
 	WantsTime bool       `cbor:",omitempty"` // from a station or a merger: reply with a CentreTime
 	City      uint64     `cbor:",omitempty"` // from a coordinator: the digest of its city file
 
@@ -95,7 +95,7 @@ type ViewUpdate struct {
 	Holder  *view.Node    `cbor:",omitempty"` // the process that holds the node's name, if the node may not know
 
 	Compressed []byte     `cbor:",omitempty"` // in place of Update
-	CityFrom   *view.Node `cbor:",omitempty"` // in place of Cluster: a merger to ask for that
+	CityFrom   *view.Node `cbor:",omitempty"` // in place of the cluster's row: a merger from which to get it
 
 	Piece *QueryPiece    `cbor:",omitempty"`
 	Needs *QueryTransfer `cbor:",omitempty"` // the Update's queries; its Began and Through are the least that will do
@@ -130,10 +130,10 @@ type MergerLoad struct {
 	History string      `cbor:",omitempty"` // what is wrong with its store
 	Seals   []SeenSeal  `cbor:",omitempty"` // for each epoch of its homes that is being closed
 
-	Disproofs []SeenSeal `cbor:",omitempty"` // those that go beyond a log which a close has taken from disks
+	Disproofs []SeenSeal `cbor:",omitempty"` // the seals that go beyond a log which a close has taken from disks
 }
 
-// A SeenSeal is the highest stamp that a merger has had with the frames of an epoch. It has only the epoch's number if there was none.
+// A SeenSeal is the highest stamp that a merger has received with the frames of an epoch. If it received no stamp, only the epoch's number is set.
 type SeenSeal struct {
 	_      struct{} `cbor:",toarray"`
 	Group  city.StationID
@@ -167,7 +167,7 @@ type HomeEntries struct {
 
 // MergerRoom is what a merger has left for new queries.
 type MergerRoom struct {
-	Memory, MemoryUsed int // bytes for queries; those that they will take when their windows are full
+	Memory, MemoryUsed int // bytes for queries; and the bytes that the queries will take when their windows are full
 	ShortOfCPU         bool
 	Counted            uint64 // the queries up to this key are included
 }
@@ -176,12 +176,12 @@ type MergerRoom struct {
 type LayoutProgress struct {
 	Layout      int64
 	Queries     int // that it answers
-	Backfilling int // of those, still waiting for history
+	Backfilling int // how many of Queries still wait for their past
 	Unheard     int `cbor:",omitempty"` // homes whose groups run, and whose frames do not reach it
 	Newest      reading.Second
 	Written
 
-	ForOthers int  `cbor:",omitempty"` // of those that are backfilling, how many wait only for other territories
+	ForOthers int  `cbor:",omitempty"` // how many of Backfilling wait only for other territories
 	Cramped   bool `cbor:",omitempty"` // some queries have no room until the older layout has gone
 }
 
@@ -194,7 +194,7 @@ type Written struct {
 	OthersArchived reading.Second   `cbor:",omitempty"` // of the other homes
 
 	Counted uint64 `cbor:",omitempty"` // what it says of history holds for the queries up to this key
-	// Began is where it began, if the cluster had no hold then. It says nothing of the history before that.
+	// Began is where the merger's history began, if the cluster had no hold then. The report says nothing of earlier history.
 	Began reading.Second `cbor:",omitempty"`
 
 	Unrecorded     []city.StationID `cbor:",omitempty"` // the homes of the queries whose history waits for such readings

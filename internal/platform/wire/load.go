@@ -19,8 +19,8 @@ type StationLoad struct {
 	Uplink          float64     `cbor:"3,keyasint"`           // bytes sent to other nodes
 	UplinkLimit     float64     `cbor:"4,keyasint,omitempty"` // 0 means none
 	Received        int         `cbor:"5,keyasint,omitempty"` // readings from senders
-	Refused         int         `cbor:"6,keyasint,omitempty"` // of those, refused for lack of capacity
-	RefusedUnread   int         `cbor:"7,keyasint,omitempty"` // of those, shed by admission control before they were put in a batch
+	Refused         int         `cbor:"6,keyasint,omitempty"` // of Received, refused for lack of capacity
+	RefusedUnread   int         `cbor:"7,keyasint,omitempty"` // of Refused, shed by admission control before they were put in a batch
 	Replicated      int         `cbor:"8,keyasint,omitempty"` // readings logged for groups that others lead
 	Groups          []GroupLoad `cbor:"9,keyasint,omitempty"`
 	PendingHandoffs int         `cbor:"10,keyasint,omitempty"` // groups that it has left, and whose members may lack some of its frames
@@ -60,9 +60,9 @@ type GroupLoad struct {
 
 	Members  []city.StationID `cbor:"16,keyasint,omitempty"` // of its epoch
 	Readings int              `cbor:"18,keyasint,omitempty"` // offered to the group, whether saved or refused
-	Delayed  int              `cbor:"40,keyasint,omitempty"` // of those, which no loan can move
+	Delayed  int              `cbor:"40,keyasint,omitempty"` // the delayed ones among Readings, which no loan can move
 	Cells    CellLoads        `cbor:"19,keyasint,omitzero"`  // the busiest cells and all that are part of a slot transfer
-	Shards   []ShardLoad      `cbor:"20,keyasint,omitempty"` // those that have readings
+	Shards   []ShardLoad      `cbor:"20,keyasint,omitempty"` // the shards that have readings
 }
 
 // ShardLoad is the readings a second, punctual and delayed, that a shard's home is offered.

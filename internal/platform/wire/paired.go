@@ -47,7 +47,7 @@ type SealedFrame struct {
 	Previous   epoch.Link `cbor:"-"` // of the second before
 	Compressed []byte     `cbor:"-"`
 	Arrivals   []byte     `cbor:"-"` // if the epoch has a late_s, and the receiver's log lacks them
-	Entries    [][]byte   `cbor:"-"` // likewise, if it has none
+	Entries    [][]byte   `cbor:"-"` // likewise, if the epoch has no late_s
 }
 
 // A ChainRequest asks for the digests that lead to a link.
@@ -69,14 +69,15 @@ type LogRequest struct {
 	Second reading.Second
 }
 
-// A LogReply has the entries that the member's log has, which may be none or only some.
+// A LogReply has the requested entries that the member's log has, which may be only some, or none.
 type LogReply struct {
 	LogRequest
 	Entries [][]byte
-	Vouches bool // that they are the sealed ones, if they lead to the sealed digest
+	Vouches bool // these are the sealed entries, if they lead to the sealed digest
 }
 
-// A HeldRequest asks another member of a closed epoch which seconds its disk has all the entries of. It is about those of a period, up to Second.
+// A HeldRequest asks another member of a closed epoch for which seconds its disk has all
+// the entries. It is about the seconds of one period, up to Second.
 type HeldRequest LogRequest
 
 // A HeldReply lists them.

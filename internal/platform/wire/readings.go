@@ -75,14 +75,14 @@ type ShedCount struct {
 	Group    city.StationID
 	Second   reading.Second
 	Readings uint32
-	Cells    []frame.Refusal // of those that the leader has not asked to be shed, in order
+	Cells    []frame.Refusal // the shed readings that the leader had not asked to be shed, in order of cell
 }
 
 // Shedding says which readings a station has no room for.
 type Shedding struct {
-	Vehicles reading.Share // of those that are in their first grace
-	Delayed  reading.Share // of those that a later grace could save
-	Old      bool          // all those that are too old to be saved
+	Vehicles reading.Share // of the readings whose seconds are not sealed yet
+	Delayed  reading.Share // of the delayed readings, which late_s could save
+	Old      bool          // all readings that are too old to be saved
 }
 
 // ForwardedBatch is a batch for the leader of a group.

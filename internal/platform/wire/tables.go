@@ -20,7 +20,7 @@ type SubscribeTables struct {
 
 // A TablePiece is sent until it is acknowledged, or limits.MergerRetention has passed.
 type TablePiece struct {
-	Run, Number uint64 // the merger's run, and the piece's number in that
+	Run, Number uint64 // the merger's run, and the piece's number in that run
 	Part        table.Part
 
 	// As in Answers.

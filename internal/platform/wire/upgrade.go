@@ -11,7 +11,7 @@ func init() {
 	register[OldLogReply](161)
 }
 
-// OldLogs is a station's evidence on those logs. One that it does not list is not on its disk.
+// OldLogs is a station's report on the Raft logs that a release before 0.8.0 left. A log that it does not list is not on its disk.
 type OldLogs struct{ Copies []view.OldCopy }
 
 // An OldLogRequest asks for a part of the file that has a copy of a log.

@@ -63,7 +63,7 @@ type Settled struct {
 type CountedRun struct {
 	_        struct{} `cbor:",toarray"`
 	From, To reading.Second
-	Panes    []byte // those that are not empty, each after a varint of its second less From
+	Panes    []byte // the panes that are not empty, each after a varint of its second less From
 	Facts    []ObservedRun
 }
 

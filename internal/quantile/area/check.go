@@ -42,7 +42,7 @@ func checkPart(rings [][]grid.Point, slack float64, e *workLeft) error {
 	return nil
 }
 
-// side is 1 when a ring is inside another that it does not cross, -1 when outside, and 0 when all its vertices are on it.
+// side returns 1 if a ring is inside another ring that it does not cross, -1 if it is outside, and 0 if all its vertices are on the other ring.
 func side(ring, other []grid.Point, slack float64, e *workLeft) int {
 	for _, p := range ring {
 		*e -= workLeft(len(other))
@@ -81,7 +81,7 @@ func (e edge) within(units float64, p grid.Point) bool {
 	return float64(p.Y) > float64(e.low.Y)-units && float64(p.Y) < float64(e.high.Y)+units && (&segment{from: e.low, to: e.high}).distance(p, 1) < units
 }
 
-// A link is the edge of a ring that goes from one vertex to the next, with the vertex before those.
+// A link is the edge of a ring that goes from one vertex to the next, with the vertex that comes before the edge.
 type link struct {
 	before, from, to grid.Point
 	ring             int

@@ -10,8 +10,8 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Course tells which headings count as travelling along a corridor, or against it, at each of its points: those within
-// 45 degrees of the nearest segment's bearing, or of its reverse. It is immutable.
+// A Course tells which headings count as travelling along a corridor, or against it, at each of its points: the
+// headings within 45 degrees of the nearest segment's bearing, or of its reverse. It is immutable.
 type Course struct {
 	cover    *Cover
 	segments []segment
@@ -23,7 +23,8 @@ type Course struct {
 type Bend struct {
 	Cell grid.Cell
 
-	// The headings that count at some point of the cell, and those that count at all of them. Sure is the zero value if there are none.
+	// Maybe is the headings that count at some point of the cell, and Sure the headings that
+	// count at every point. Sure is the zero value if no heading does.
 	Maybe, Sure reading.Headings
 
 	clip        int32  // its index in the cover, or -1 if the cell is wholly inside
@@ -97,7 +98,8 @@ func NewCourse(cover *Cover, lines Lines, against bool) *Course {
 	return c
 }
 
-// ranges returns a range that holds the headings of all the given segments, and one that each of them holds, if it finds one.
+// ranges returns a range that contains the headings of all the given segments, and a
+// range that each segment's headings contain, if it finds such a range.
 func (c *Course) ranges(near []uint16) (maybe, sure reading.Headings) {
 	// Each range is moved by whole turns, so that it begins within half a turn of the first one.
 	origin, _ := c.segments[near[0]].headings.First.Degrees()
@@ -168,7 +170,7 @@ func (c *Course) Clip(b *Bend) Clip {
 	return c.cover.Clip(int(b.clip))
 }
 
-// Headings returns those that count at a point of a bend that is not straight, given as offsets from the cell's corner.
+// Headings returns the headings that count at a point of a bend that is not straight. The point is given as offsets from the cell's corner.
 func (c *Course) Headings(b *Bend, x, y uint16) (headings reading.Headings) {
 	const tie = 1e-6 // about 10 nm, and far more than any rounding: of two segments that are equally near, the earlier wins
 	corner := c.cover.grid.Bounds(b.Cell).Min

@@ -57,8 +57,8 @@ func (c *Cover) edge(index uint32) edge {
 	return c.edges[i]
 }
 
-// Spans returns, in order, the cells that the area touches: none if it lies outside the city.
-// The caller must not change them, nor those of Inner and Border.
+// Spans returns, in order, the cells that the area touches, which are none if it lies outside the
+// city. The caller must not change the result, nor the results of Inner and Border.
 func (c *Cover) Spans() []grid.CellRange { return c.spans }
 
 // Inner returns, in order, the cells that are wholly in the area.

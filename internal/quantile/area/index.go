@@ -15,7 +15,7 @@ import (
 const (
 	// A clip with up to this many terms is tested term by term, many points at a time.
 	maxPlainTerms = 96
-	// Building an index costs about as much as testing this many points without it, so it waits until so many have come.
+	// Building an index costs about as much as testing pointsBeforeIndex points without it, so the index is built only once that many have been tested.
 	pointsBeforeIndex = 2048
 	treeTime          = 3 * time.Microsecond // for each term, to build a segment tree
 	maxRasterBits     = 9

@@ -32,8 +32,8 @@ type step struct {
 	flips partSet
 }
 
-// A levelRun is points of one latitude that are on an edge: a horizontal edge, or the northern end of another.
-// The lists do not find these, because an edge's northern end is not counted as a crossing.
+// A levelRun is points of one latitude that are on an edge: a horizontal edge, or the northern end of any other edge.
+// The tree's lists do not find such points, because an edge's northern end is not counted as a crossing.
 type levelRun struct{ y, west, east int32 }
 
 // An edgeRange flips some parts for the points east of an edge, from one latitude up to, but not including, another.
@@ -42,7 +42,7 @@ type edgeRange struct {
 	from, to int64
 }
 
-// newSegmentTree returns the tree of the first 64 parts of a clip's terms, and the terms after those.
+// newSegmentTree returns the tree of the first 64 parts of a clip's terms, and the terms that remain.
 func newSegmentTree(terms []term, edges []edge, corner grid.Point) (t segmentTree, rest []term) {
 	t.edges = edges
 	bottom := int64(corner.Y)

@@ -4,7 +4,7 @@ package area
 
 import "golang.org/x/sys/cpu"
 
-// implementations are those that this processor can run, the fastest last.
+// implementations lists the implementations that this processor can run, the fastest last.
 var implementations = []func(*Selection){(*Selection).runPortable}
 
 func init() {

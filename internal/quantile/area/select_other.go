@@ -2,5 +2,5 @@
 
 package area
 
-// implementations are those that this processor can run, the fastest last.
+// implementations lists the implementations that this processor can run, the fastest last.
 var implementations = []func(*Selection){(*Selection).runPortable}

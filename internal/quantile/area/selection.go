@@ -39,7 +39,7 @@ type job struct {
 	more       bool // its list goes on in the next job
 }
 
-// progress is the next point to test, how many points were inside so far, and how many of those have a speed above 0.
+// progress is the next point to test, how many points were inside so far, and how many of the inside points have a speed above 0.
 type progress struct {
 	job, point    int
 	taken, moving int
@@ -63,8 +63,8 @@ func (s *Selection) AddMatching(c Clip, share *frame.Share, first, end int, f *r
 	}
 }
 
-// AddJudged is AddMatching for the readings that get some verdict other than RuledOut.
-// If headless, it takes those without a heading, in place of those with the filter's.
+// AddJudged is AddMatching for the readings that get a given verdict other than RuledOut. If headless is set,
+// it takes the readings without a heading, instead of the readings with the filter's headings.
 func (s *Selection) AddJudged(c Clip, share *frame.Share, first, end int, f *reading.Filter, course *Course, bend *Bend, v reading.Verdict, headless bool) {
 	switch {
 	case f.NeedsTag():
@@ -169,8 +169,8 @@ func (s *Selection) useIndex(j *job) {
 	}
 }
 
-// Select finds the readings that are in their clips, and empties the selection. It returns the number that
-// are stopped, and gives take the others' speeds, list by list and in their order. Those are valid until the next Select.
+// Select finds the readings that are in their clips, and empties the selection. It returns the number of stopped readings, and
+// calls take with the moving readings' speeds, list by list and in order. The speeds are valid until the next Select.
 func (s *Selection) Select(take func([]reading.Speed)) (stopped int) {
 	jobs := s.jobs
 	_, stopped = s.SelectAll()

@@ -72,7 +72,7 @@ func stoppedByFace[T any](column []T, labels []uint32) []T {
 	return sorted
 }
 
-// tree encodes the faces, at least one, whose nodes are n or below it.
+// tree encodes faces, of which there must be at least one, whose nodes are n or below n.
 func (e *encoder) tree(n node, faces []face) {
 	m := &e.faces
 	isFace := e.Bit(&m.isFace[n.depth], faces[0].node == n)

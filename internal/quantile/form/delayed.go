@@ -11,7 +11,7 @@ import (
 // A packed frame that has any is preceded by delayedMark, a length, and a compressed frame of those readings alone.
 const delayedMark = 0xf4
 
-// packDelayed returns what precedes a packed frame. It makes the compressed frame unless it is given one.
+// packDelayed returns the delayed readings in the form in which they precede a packed frame. It compresses them itself unless compressed is given.
 func packDelayed(f *frame.Frame, compressed []byte) []byte {
 	if len(compressed)+len(f.Delayed)+len(f.ShedDelayed) == 0 {
 		return nil

@@ -65,9 +65,10 @@ func spread(v uint16) uint64 {
 	return (s | s<<1) & 0x55555555
 }
 
-// A face is those of a share's readings that lie in the same clips, and where each course asks for the same headings.
+// A face is a set of a share's readings that no query can tell apart by position: they lie
+// in the same clips, and each course asks for the same headings there.
 type face struct {
-	node    node // whose point lies in exactly those clips too
+	node    node // a node whose point lies in exactly the same clips
 	found   bool
 	count   uint32
 	samples [3]node // the leaves of some of its readings
@@ -105,9 +106,10 @@ func (b *batch) faces(g *grid.Grid) []division {
 	return divisions
 }
 
-// markCohorts finds the faces that may be in a pane of so few readings that it has cohorts. No query has fewer than it has in this home.
+// markCohorts finds the faces that may be in a pane with so few readings that the pane keeps
+// cohorts. A query's readings in this home are a lower bound on all its readings.
 func (b *batch) markCohorts(divisions []division) {
-	clips := make([]int, len(divisions)) // by share: those of the queries so far
+	clips := make([]int, len(divisions)) // by share: the clips of the queries so far
 	all := b.readings() <= pane.MostCohortedPerSecond
 	for i := 0; all && i < len(divisions); i++ {
 		for f := range divisions[i].faces {
@@ -138,7 +140,7 @@ func (b *batch) markCohorts(divisions []division) {
 	}
 }
 
-// bends returns those of the ith share's cell that are not straight.
+// bends appends the bends in the ith share's cell that are not straight.
 func (b *batch) bends(i int, bends []bend) []bend {
 	for _, q := range b.order.queries {
 		if q.course == nil {

@@ -28,7 +28,7 @@ type Order struct {
 	Home    city.StationID
 	Corners grid.CellRange // the south-west and north-east cells of a rectangle around the home's cells
 	Demand
-	Queries []Query // those of the keys that the station may not know yet
+	Queries []Query // the queries, among the Demand's keys, that the station may not know yet
 }
 
 // CornersOf returns an order's Corners for a home's cells, which are in order.

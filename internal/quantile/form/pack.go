@@ -21,7 +21,7 @@ import (
 const (
 	packedMark = 0xf2 // no plain frame begins with it
 
-	// The first value has the group, and above it these.
+	// The first value has the group, and further fields at the following shifts.
 	shedShift, laterShift = 32, 56
 
 	// maxReadings bounds the memory that unpacking can take. A larger frame stays plain.
@@ -91,8 +91,8 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	return compress(plain)
 }
 
-// AppendCells appends what Pack would make of some cells of a compressed frame, in a form other than the plain one. Delayed readings travel exact,
-// so they are never decompressed. If they are the most, neither are the others. It also returns how many bytes were.
+// AppendCells appends what Pack would make of some cells of a compressed frame, in a form other than plain. Delayed readings are sent exactly, so they
+// are never decompressed. If they are the majority, the punctual readings are not decompressed either. It also returns how many bytes it decompressed.
 func (p *Packer) AppendCells(dst, compressed []byte, cells []grid.CellRange, form view.Form, errorBudget float64) (_ []byte, decompressed int) {
 	all, punctual, delayed := frame.SelectCompressed(append(dst, compressedMark), compressed, cells, frame.BothSections)
 	if delayed > punctual || p.gaveUp {
@@ -341,7 +341,7 @@ func (e *encoder) attributes(column []reading.Attributes, stated bool, faces []f
 	}
 }
 
-// tags encodes a share's, which may be none. Each is its place among those that have been used, or 0 and then the tag itself.
+// tags encodes a share's column of tags, which may be empty. Each tag is its position among the tags used so far, or 0 followed by the tag itself.
 func (e *encoder) tags(column []reading.Tag) {
 	if !e.Bit(&e.hasTags, len(column) > 0) {
 		return

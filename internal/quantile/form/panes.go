@@ -102,7 +102,7 @@ func (d *decoder) sketched(p *Part) {
 	}
 }
 
-// maxWeight is that of a packed frame's readings, if they are weighed by distance.
+// maxWeight is the greatest weight of a packed frame's readings, if they are weighed by distance.
 const maxWeight = maxReadings * uint64(reading.MaxSpeed)
 
 // totalsOf returns the count, weight and sum of a pane that has these entries, if it is exact and weighs by time.

@@ -49,7 +49,7 @@ func (b Block) piece(i int) []byte {
 // A Rounding says how sums become a block.
 type Rounding struct {
 	Weight  reading.Weight
-	Epsilon float64        // the bound of each pane, unless its sources have more slack than that
+	Epsilon float64        // the error bound of each pane, unless its sources already have more slack
 	Step    reading.Second // as in the block's Source; no source's is earlier
 	Bare    bool           // it keeps only what history needs
 }
@@ -61,7 +61,7 @@ func (s *Summer) Round(sources []Source, piece int, r Rounding) []byte {
 	return slices.Clone(s.piece.Bytes)
 }
 
-// Records are those of some consecutive segments, as in a piece of a block. The zero value has none.
+// Records holds the records of consecutive segments, as in a piece of a block. The zero value is empty.
 type Records struct {
 	Bytes  []byte
 	next   int
@@ -213,7 +213,7 @@ func (s *Sum) appendRounded(b []byte, unit uint64) []byte {
 // A record is where one lies in its piece.
 type record struct{ offset, source, start, end uint32 }
 
-// appendRecords lists those of a piece, as far as they are well formed.
+// appendRecords lists a piece's records, as far as they are well formed.
 func appendRecords(records []record, piece []byte, source uint32) (_ []record, ok bool) {
 	var offset uint64
 	for r := (numbers{bytes: piece}); r.more(); offset++ {

@@ -42,7 +42,7 @@ const (
 	offsetShift = speedShift + speedBits
 )
 
-// These fail to compile if a field does not fit.
+// The following declarations fail to compile if a field does not fit.
 var (
 	_ [speeds - 1 - reading.MaxSpeed]struct{}
 	_ [1<<markShift - 1 - reading.NumCohorts]struct{}
@@ -98,7 +98,7 @@ type Stager struct {
 
 var stagers = sync.Pool{New: func() any { return new(Stager) }}
 
-// NewStager returns an empty one that has memory from earlier use. Release gives it back, once it is empty again.
+// NewStager takes an empty stager from the pool. Release puts it back, once it is empty again.
 func NewStager() *Stager { return stagers.Get().(*Stager) }
 
 // Release keeps the stager's memory for another caller.

@@ -13,7 +13,7 @@ import (
 // A Tiling is the numbers of a grid's tiles. It is immutable.
 type Tiling struct {
 	leaves []uint32 // by cell: the number of its tile
-	ends   []uint32 // by tile: the number after those of the tiles within it
+	ends   []uint32 // by tile: the first number after the tiles within it
 }
 
 // NewTiling numbers the tiles of a grid.

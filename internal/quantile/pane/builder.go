@@ -14,9 +14,9 @@ type Builder struct {
 	Limits Limits
 	// Share is the part of each query's bound that its pane may spend. It is 1 unless panes are to be merged and rounded again.
 	Share float64
-	// Untiled is for small areas, which gain less from tiles than those cost.
+	// Untiled is for small areas, which gain less from tiles than the tiles cost.
 	Untiled bool
-	// Seconds is how many the shares are of, if that is more than one.
+	// Seconds is how many seconds the shares cover, if more than one.
 	Seconds int
 
 	workers  int

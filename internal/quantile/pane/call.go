@@ -25,14 +25,14 @@ type call struct {
 	untiled  bool    // inner cells are read one by one
 	extent   tile    // around the shares
 
-	unjudgedBefore map[reading.Speed][]reading.Unjudged // by least speed, and then by share: those of the layer in earlier shares
+	unjudgedBefore map[reading.Speed][]reading.Unjudged // by least speed, and then by share: the layer's unjudged readings in earlier shares
 }
 
 // buildLayer fills the tiles that some subjects use with the readings that pass a filter on attributes, and returns the time that it took.
 func (c *call) buildLayer(subjects []subject, filter reading.Filter) time.Duration {
 	const leastDivided = 20_000
 	c.filter, c.mostAlone = filter, math.MaxInt
-	if filter == noFilter { // The time of any other is charged to its queries.
+	if filter == noFilter { // The time for a filtered layer is charged to its queries.
 		c.mostAlone = max(leastDivided, c.starts[len(c.shares)]/c.workers)
 	}
 	c.chooseTiles(subjects)
@@ -46,9 +46,9 @@ func (c *call) buildLayer(subjects []subject, filter reading.Filter) time.Durati
 	return time.Duration(took.Load())
 }
 
-// chooseTiles notes which tiles some subjects use. For a few late readings it is quicker to fill all tiles than to find that out.
+// chooseTiles notes which tiles some subjects use. For a few late readings it is quicker to fill all tiles than to find out which are used.
 func (c *call) chooseTiles(subjects []subject) {
-	const readingsPerQuery = 40 // to put so many in tiles, on all threads, takes as long as to visit one query's tiles on this one
+	const readingsPerQuery = 40 // putting this many readings in tiles, on all threads, takes as long as visiting one query's tiles on this thread
 	users := 0
 	for _, s := range subjects {
 		if s[0].hasTiles && !c.untiled {
@@ -69,8 +69,8 @@ func (c *call) chooseTiles(subjects []subject) {
 	}
 }
 
-// makeFiltered makes the panes of some subjects that have the same filter on attributes, from tiles of their own.
-// They share the time that those take.
+// makeFiltered makes the panes of subjects that have the same filter on attributes, from
+// tiles of their own. The time for the tiles is divided among the subjects.
 func (c *call) makeFiltered(subjects []subject) {
 	isNew := !slices.ContainsFunc(subjects, func(s subject) bool { return !s[0].isNew() })
 	if isNew && c.slack.Load() < 0 {

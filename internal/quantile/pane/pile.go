@@ -19,7 +19,7 @@ type Pile struct {
 
 	slices [][]Slice // for each patch that is loaded
 
-	// Tally makes these. A third of all speeds are 0, and to count those one by one would take longer than to count all the others.
+	// Tally fills the following fields. A third of all speeds are 0, and counting the zeros one by one would take longer than counting all other speeds.
 	tallied bool
 	roots   []root // in order
 }
@@ -34,7 +34,7 @@ type root struct {
 
 type talliedTile struct {
 	first uint32 // in moving
-	tally uint32 // where that ends in tallies; 0 if it has none
+	tally uint32 // where its tally ends in tallies; 0 if it has no tally
 }
 
 // leastTallied moving readings take as long to count one by one as a tally takes to make and to add a few times.
@@ -161,7 +161,7 @@ func copyMoving(to, from []reading.Speed) (n uint32) {
 	return n
 }
 
-// halves returns those of a tile, or none if it is one cell.
+// halves returns the two halves of a tile, or n = 0 if the tile is one cell.
 func (t *Tiling) halves(tile uint32) (halves [2]uint32, n int) {
 	if t.ends[tile] == tile+1 {
 		return halves, 0
@@ -194,7 +194,7 @@ func (p *Pile) within(r *root, tile uint32) ([]reading.Speed, sketch.Tally) {
 	return moving, r.tallies[int(t.tally)-sketch.TallyLength(p.fastest) : t.tally]
 }
 
-// tally makes those of a tile and of the ones within it, as far as they are long.
+// tally makes the tallies of a tile and of the tiles within it, skipping tiles with few readings.
 func (p *Pile) tally(r *root, tile uint32) {
 	moving, _ := p.within(r, tile)
 	if len(moving) < leastTallied || len(moving) > sketch.MostTallied {

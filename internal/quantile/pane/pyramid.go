@@ -15,22 +15,22 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A pyramid holds the readings of every tile for one call of Build: first all of them, and then those of each shared filter in turn.
+// A pyramid holds the readings of every tile for one call of Build: first all readings, and then the readings that pass each shared filter in turn.
 type pyramid struct {
 	grid *grid.Grid
 	*Tiling
 	filter     reading.Filter      // on attributes, which the readings in the tiles pass
 	uses       []use               // by tile
-	tiles      []sketch.Run        // by tile; set only for those that are used
-	histograms []*sketch.Histogram // by tile; set only for those whose histogram is used, and worth counting
+	tiles      []sketch.Run        // by tile; set only for tiles that are used
+	histograms []*sketch.Histogram // by tile; set only where the histogram is used, and worth counting
 	tileShares []interval          // by tile: its shares
 	mostAlone  int                 // readings that one goroutine puts in tiles
 
-	// The shares that have readings, in order of tile. Those of any tile are then consecutive.
-	keys    []uint64 // tile<<32 | index among those given
+	// The shares that have readings, in order of tile, so that any tile's shares are consecutive.
+	keys    []uint64 // tile<<32 | the share's index in the input
 	shares  []frame.Share
 	omitted []omissions // by share
-	cells   int         // that have any
+	cells   int         // how many cells have any reading
 	starts  []int       // each share's offset within one depth of the buffer, and then the total
 
 	// For each depth of the pyramid, space for all readings. A tile writes at its own depth, from its first share's start.

@@ -132,7 +132,7 @@ func innerCells(g *grid.Grid, spans []grid.CellRange, t tile) (some, all bool) {
 	return some, all
 }
 
-// paneOfCells is Pane for shares that are in order of cell, and the spans of the query's cover. It looks only at the shares in those.
+// paneOfCells is Pane for shares that are in order of cell. It looks only at the shares within spans, the cells of the query's cover.
 func (q *Query) paneOfCells(spans []grid.CellRange, shares []frame.Share, seconds int) sketch.Pane {
 	g := GetCollector()
 	defer g.Release()

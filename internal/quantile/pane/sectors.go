@@ -10,7 +10,7 @@ import (
 // Where streets cross, about a quarter of a cell's readings head the way that one query asks for. If many queries ask for
 // a direction, the shares of each cell are therefore copied into one, in order of heading, and a query clips only the part that can count.
 
-// The copies pay when each is read so many times.
+// The copies pay for themselves when each is read leastReadsOfCopy times.
 const leastReadsOfCopy = 4
 
 // A sectoredShare has its readings in order of sector, and not of speed.

@@ -8,15 +8,16 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Stock is many shares, such as those of half a minute, arranged so that the few which some queries need are quick to find. It is immutable.
+// A Stock is many shares, such as half a minute's, arranged so that the few shares which some queries need are quick to find. It is immutable.
 type Stock struct {
-	starts []int32 // by tile: shares[starts[t]:starts[t+1]] are those of its cell, if it is one
+	starts []int32 // by tile: if tile t is one cell, shares[starts[t]:starts[t+1]] are that cell's shares
 	shares []*frame.Share
 
 	arrivals []reading.Second // of each share, if they are of delayed readings
 }
 
-// Stock arranges those of some shares that have readings. They must not change while it is used. Any builder of the same grid can use it.
+// Stock arranges the given shares, skipping shares without readings. The shares must not
+// change while the stock is used. Any builder of the same grid can use it.
 func (b *Builder) Stock(lists [][]frame.Share) *Stock { return b.stock(lists, nil) }
 
 // StockDelayed is Stock for delayed readings.

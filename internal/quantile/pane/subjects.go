@@ -71,7 +71,7 @@ var noFilter reading.Filter
 
 // byLayer returns the subjects of each filter on attributes that gets tiles of its own, and the rest.
 //
-// A filter gets tiles when those of its subjects add up to half the grid. With fewer it is quicker to read their cells.
+// A filter gets tiles when its subjects' tiles add up to half the grid. With fewer it is quicker to read their cells.
 func byLayer(all []subject, gridCells int) (rest []subject, byFilter [][]subject) {
 	cells := map[reading.Filter]int{}
 	for _, s := range all {

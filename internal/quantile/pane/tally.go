@@ -28,7 +28,7 @@ type surveyedHome struct {
 	cells   []grid.Cell // that any query touches, in order
 	bounds  past.Bounds // of those queries
 	queries []int
-	areas   []float64 // of each of those within the home's cells
+	areas   []float64 // each query's area within the home's cells
 }
 
 // NewSurvey arranges queries that were compiled for a city's grid.
@@ -69,7 +69,7 @@ func (s *Survey) Homes() []city.StationID { return slices.Sorted(maps.Keys(s.hom
 // QueriesOf returns, in order, the indexes of the queries that touch one of those homes' cells. The caller must not change them.
 func (s *Survey) QueriesOf(home city.StationID) []int { return s.homes[home].queries }
 
-// Cells returns, in order, the cells that they need of one of those. The caller must not change them.
+// Cells returns, in order, the cells of one home that the queries need. The caller must not change them.
 func (s *Survey) Cells(home city.StationID) []grid.Cell { return s.homes[home].cells }
 
 // Bounds hold all the readings that they need of those cells.
@@ -130,7 +130,7 @@ func (s *Sum) Add(other Sum) {
 type Tally[B comparable] struct {
 	survey *Survey
 	binFinder[B]
-	sums map[sumKey]*Sum // those that are not zero
+	sums map[sumKey]*Sum // only the sums that are not zero
 
 	checked past.Extent // the last that inOneBin was asked about
 	oneBin  bool
@@ -180,7 +180,7 @@ func (t *Tally[B]) addSorted(b *past.Block, home *surveyedHome) {
 	}
 }
 
-// choose appends those of a cell's rows that lie in the block's extent, in a selected bin and in a box.
+// choose appends the cell's rows that lie in the block's extent, in a selected bin and in a box.
 func (t *Tally[B]) choose(chosen []binnedRow, b *past.Block, c past.Cell, box grid.Box) []binnedRow {
 	corner := t.survey.grid.Bounds(c.Cell).Min
 	from, to := uint16(b.From-t.hour), uint16(b.To-t.hour)

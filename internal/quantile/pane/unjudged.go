@@ -40,7 +40,7 @@ func neededBy(f *reading.Filter, course *area.Course) (o omissions) {
 	return o
 }
 
-// omissionsIn returns those of any of a share's readings from first up to end. It looks at four in each word.
+// omissionsIn returns which fields any of a share's readings, from first up to end, leaves out. It tests four readings in each word.
 func omissionsIn(s *frame.Share, first, end int) (o omissions) {
 	if len(s.Tags) == 0 || slices.Contains(s.Tags[first:end], reading.NoTag) {
 		o = noTag
@@ -51,7 +51,7 @@ func omissionsIn(s *frame.Share, first, end int) (o omissions) {
 	const ones, tops = 0x0001_0001_0001_0001, 0x8000_8000_8000_8000
 	const classes = (1<<reading.ClassBits - 1) * ones
 	const headingBits = (1<<reading.CohortShift-1)*ones - classes
-	// Neither field has the top bit, so a subtraction sets that only in a word with a field of 0.
+	// Neither field uses the top bit, so the subtraction sets that bit only in a word with a field of 0.
 	var headings, others uint64
 	rest := s.Attributes[first:end]
 	for ; len(rest) >= 4; rest = rest[4:] {
@@ -161,7 +161,7 @@ func (c *call) sumUnjudged(subjects []subject) {
 	}
 }
 
-// collectUnjudgedInner counts those of a query's tiles.
+// collectUnjudgedInner counts the unjudged readings in a query's tiles.
 func (c *call) collectUnjudgedInner(g *Collector, q *Query, shared bool) {
 	before := c.unjudgedBefore[q.Filter.MinSpeed]
 	for _, number := range q.tiles {

@@ -19,8 +19,8 @@ func (h *surveyedHome) fewQueries() bool { return len(h.queries) <= 8 }
 // TakesColumns reports whether a home's blocks may have Columns.
 func (t *Tally[B]) TakesColumns(home city.StationID) bool { return t.survey.homes[home].fewQueries() }
 
-// Needs returns what the tally must know of some readings of an extent. It is nothing if none of them can count.
-// Their file must have no other seconds, and no ages but those that the city takes.
+// Needs returns which fields the tally must know of some readings of an extent, or no field if none of the
+// readings can count. The readings' file must have no other seconds, and only ages that the city accepts.
 func (t *Tally[B]) Needs(e past.Extent, r past.Reach) (needs past.Fields) {
 	for _, i := range t.survey.homes[e.Home].queries {
 		q := t.survey.queries[i]
@@ -59,7 +59,7 @@ func (q *Query) within(r past.Reach, buffer *area.Clip) (_ area.Clip, some, all 
 	return q.Cover.Within(r.First, r.Box, buffer)
 }
 
-// sectorsIn returns those in which a reading that counts, or that cannot be judged, may head in a cell that the query touches.
+// sectorsIn returns the sectors of heading that matter in a cell which the query touches: where a reading may count, or cannot be judged.
 func (q *Query) sectorsIn(cell grid.Cell) reading.Sectors {
 	const headless = 1
 	if q.course != nil {
@@ -118,7 +118,7 @@ type binRun struct {
 
 type keptSpeeds struct {
 	speeds     []reading.Speed
-	stopped    int // besides those
+	stopped    int // stopped readings, which are not in speeds
 	unjudged   reading.Unjudged
 	cohorts    reading.Cohorts
 	closeCalls uint64
@@ -174,7 +174,7 @@ func (t *Tally[B]) sift(s *sieve, e past.Extent, c *past.Columns) {
 	}
 }
 
-// appendRuns appends those that lie in an extent and in a selected bin.
+// appendRuns appends the runs of readings that lie in an extent and in a selected bin.
 func (t *Tally[B]) appendRuns(runs []binRun, e past.Extent, c *past.Columns) []binRun {
 	if len(c.Arrival) == 0 {
 		if bin := t.binAt(uint16(e.From-t.hour), 0); bin != unselected {

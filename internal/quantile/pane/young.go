@@ -94,12 +94,12 @@ func (o *Outline) Size() int {
 	return len(o.Patches) * int(unsafe.Sizeof(patchUse{})+unsafe.Sizeof(Patch(0)))
 }
 
-// Young is the young delayed readings that arrived in one patch in one second, or in a few consecutive ones. It is immutable.
-// They are in order of age, which counts from the last of those seconds, and then of arrival.
+// Young is the young delayed readings that arrived in one patch in one second, or in a few consecutive ones. It is
+// immutable. The readings are in order of age, which counts from the last second of arrival, and then of arrival.
 type Young struct {
 	readings []youngReading
 	tiles    []uint8       // of each, within the patch
-	tags     []reading.Tag // of each, unless none has one
+	tags     []reading.Tag // of each reading; empty if no reading has a tag
 	fastest  reading.Speed
 	arrivals int
 	ends     []uint32 // by age, and then by second of arrival: where those readings end
@@ -191,15 +191,15 @@ func (y *Young) Size() int {
 	return int(unsafe.Sizeof(*y)) + 4*len(y.ends) + len(y.readings)*int(1+unsafe.Sizeof(youngReading{})) + len(y.tags)*int(unsafe.Sizeof(reading.NoTag))
 }
 
-// Ages returns those of the youngest and the oldest reading of one second of arrival.
+// Ages returns the ages of the youngest and the oldest reading of one second of arrival.
 func (y *Young) Ages() (youngest, oldest reading.Second) {
 	first, _ := slices.BinarySearch(y.ends, 1)
 	last, _ := slices.BinarySearch(y.ends, y.ends[SettleAge])
 	return reading.Second(first), reading.Second(last)
 }
 
-// JoinYoung returns the readings of some consecutive seconds of arrival together, or nil if there are none. It is given those of each.
-// One second's own readings are then a single slice, where they were a short one in each, and each of those cost several cache misses.
+// JoinYoung joins the readings of consecutive seconds of arrival, given each second's readings, or returns nil if there are none. The readings that were
+// taken in one second then form a single slice. Before, they were a short slice in each second of arrival, and each slice cost several cache misses.
 func JoinYoung(seconds [][]*Young) *Young {
 	all, total := slices.Concat(seconds...), 0
 	if len(all) == 0 {
@@ -236,7 +236,8 @@ type Slice struct {
 	first, end uint32
 }
 
-// AppendSlices appends the readings whose ages lie in a range, and that arrived in the seconds from first up to end. Those count from 0.
+// AppendSlices appends the readings whose ages lie in a range, and that arrived in the
+// seconds from first up to end. Both count from the first second of arrival.
 func (y *Young) AppendSlices(list []Slice, youngest, oldest reading.Second, first, end int) []Slice {
 	if y == nil {
 		return list

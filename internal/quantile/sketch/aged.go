@@ -24,7 +24,7 @@ func (a Aged) Append(age reading.Second, p Pane) Aged {
 	return append(binary.AppendUvarint(binary.AppendUvarint(a, uint64(age)), uint64(p.Size())), p.data...)
 }
 
-// Readings are those of one pane.
+// Readings are the readings from which one pane is made.
 type Readings struct {
 	Moving   []reading.Speed // in any order
 	Stopped  int

@@ -32,7 +32,7 @@ type Tally []uint16
 // MostTallied is how many readings a tally can have.
 const MostTallied = math.MaxUint16
 
-// TallyLength is that of a tally of speeds up to the given one.
+// TallyLength returns the length of a tally of speeds up to fastest.
 func TallyLength(fastest reading.Speed) int { return (int(fastest)/blockSize + 1) * blockSize }
 
 // AddSpeeds counts speeds that are in any order.

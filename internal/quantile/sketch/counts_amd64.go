@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-// All of these take whole blocks, and at least one.
+// All the following functions take a whole number of blocks, and at least one.
 
 func addTally(to []uint32, from []uint16) {
 	if cpu.X86.HasAVX2 {

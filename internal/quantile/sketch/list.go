@@ -16,7 +16,7 @@ const (
 	longList, fewListed = 3000, 16
 )
 
-// takes reports whether a list is still better than a table once it has so many more speeds.
+// takes reports whether a list is still better than a table after the given number of further speeds.
 func (l list) takes(more int) bool {
 	return len(l)+more <= shortList || more <= fewListed && len(l)+more <= longList
 }

@@ -68,7 +68,7 @@ func (l listing) encode() Pane {
 // paneAt returns the pane that is encoded in some bytes, which must never change.
 func paneAt(b []byte) Pane { return Pane{unsafe.String(unsafe.SliceData(b), len(b))} }
 
-// weight is that of one moving reading.
+// weight returns the weight of one moving reading.
 func (l *listing) weight(speed reading.Speed) uint64 {
 	if l.byDistance {
 		return uint64(speed)
@@ -76,7 +76,7 @@ func (l *listing) weight(speed reading.Speed) uint64 {
 	return 1
 }
 
-// stoppedWeight is that of all the others together.
+// stoppedWeight returns the weight of all stopped readings together.
 func (l *listing) stoppedWeight() uint64 {
 	if l.byDistance {
 		return 0

@@ -13,8 +13,8 @@ import (
 type Pane struct{ data string }
 
 // contents is a decoded pane. A pane is stored as it is sent: a header of varints, the huge entries, the heavy ones, then the light
-// ones. Rounding leaves nearly all weights a small multiple of one unit, and those are light entries of two bytes.
-// A pane in which many of the speeds occur has packed counts in their place, and one of few readings may be a listing.
+// ones. Rounding leaves nearly all weights a small multiple of one unit, and such weights are light entries of two bytes. A pane in
+// which many of the speeds occur has packed counts in their place, and a pane of few readings may be a listing.
 type contents struct {
 	summary
 	unit   uint64

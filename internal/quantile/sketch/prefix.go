@@ -13,13 +13,13 @@ import (
 // The mark is a count of 0 in two bytes, with which no other pane begins.
 const prefixMark = "\x80\x00"
 
-// A prefix is that of one pane, whose bytes it aliases.
+// A prefix is the unjudged readings and the cohorts that precede one pane's entries. It aliases the pane's bytes.
 type prefix struct {
 	unjudged reading.Unjudged
 	cohorts  []byte
 }
 
-// Prefixes are those of some panes, added up.
+// Prefixes is the sum of some panes' prefixes.
 type Prefixes struct {
 	Unjudged reading.Unjudged
 	Cohorts  reading.Cohorts
@@ -52,7 +52,7 @@ func (p Pane) With(unjudged reading.Unjudged, cohorts *reading.Cohorts) Pane {
 	return paneAt(p.Append(append(make([]byte, 0, len(prefix)+max(len(p.data), 1)), prefix...)))
 }
 
-// WithCohorts returns a pane that has none with those of its readings.
+// WithCohorts returns the pane, which must have no cohorts, with the given cohorts of its readings.
 func (p Pane) WithCohorts(cohorts *reading.Cohorts) Pane {
 	x, rest := p.split()
 	return rest.With(x.unjudged, cohorts)

@@ -12,7 +12,7 @@ type Ranked struct {
 	Slack uint64
 	Prefixes
 
-	Speeds  []reading.Speed // those that have weight, ascending
+	Speeds  []reading.Speed // the speeds that have weight, ascending
 	Running []uint64        // the weight at or below each
 }
 

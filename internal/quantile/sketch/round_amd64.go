@@ -15,7 +15,7 @@ const mostVectorWeight, mostVectorUnits = 1 << 29, 1 << 21
 // Each count is first multiplied by the bits of its speed that are in the mask, or by 1 if there are none.
 type rounder func(counts *uint32, first, last uint64, start int32, perUnit float32, speeds, levels *uint32, unit, speedMask uint32) int
 
-// rounders are those that this processor can run, the fastest last.
+// rounders lists the implementations that this processor can run, the fastest last.
 var rounders []rounder
 
 func init() {

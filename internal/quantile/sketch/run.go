@@ -51,7 +51,7 @@ func (r *Run) set(ascending []reading.Speed) {
 	r.root = float32(math.Sqrt(float64(float32(n))))
 }
 
-// Moving returns the run's speeds, without those that NewRun was given only as a count of stopped readings.
+// Moving returns the run's speeds, without the stopped readings that NewRun was given only as a count.
 func (r *Run) Moving() []reading.Speed { return unsafe.Slice(r.speeds, r.length) }
 
 // From returns the run without its stopped readings and the first n of the others.

@@ -102,7 +102,7 @@ func (r *Series) End() reading.Second { return r.end }
 // Len is the number of panes that are not empty.
 func (r *Series) Len() int { return int(r.panes) }
 
-// Size returns the bytes of the series' own list, and those of its panes.
+// Size returns the bytes of the series' own list, and the bytes of its panes.
 func (r *Series) Size() (list, panes int) {
 	return cap(r.chunks) * int(unsafe.Sizeof(chunk{})), r.bytes
 }

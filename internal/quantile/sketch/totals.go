@@ -11,7 +11,7 @@ import (
 // Totals are the sums that every pane and window keeps exactly, however much its entries are rounded.
 type Totals struct {
 	Count    uint64 // of the readings
-	Standing uint64 // how many of those have speed 0
+	Standing uint64 // how many of the readings have speed 0
 	Weight   uint64 // by time their count, and by distance the sum of their speeds
 
 	// The sum of each reading's weight times its speed. Over a long history it needs more than 64 bits.

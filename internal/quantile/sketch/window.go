@@ -27,7 +27,7 @@ type Window struct {
 	small  table[uint16]
 	medium table[uint32]
 	large  table[uint64]
-	ranked *Ranked // in place of all those
+	ranked *Ranked // if set, it is used instead of the list and the tables
 
 	fullest    uint64 // no block of the table has more weight
 	unlisted   int32  // how many of the panes are not listings

@@ -84,7 +84,7 @@ func (r *Region) Near(shards []city.ShardID) *Region {
 	return near
 }
 
-// choose gives the region the segments that pass a test, and the shards that those need.
+// choose gives the region the segments that pass a test, and the shards that those segments need.
 func (r *Region) choose(test func(s roads.Segment, cells []grid.Cell) bool) {
 	r.covers, r.needs = make([]table.Bitmap, table.Pieces(r.Segments)), make([]bool, r.city.Grid.Cells())
 	for piece := range r.covers {

@@ -65,7 +65,7 @@ type Counter struct {
 	inBlock  []*filings // by the seconds of the block that is being counted
 }
 
-// filings are those of one second of arrival.
+// filings holds the open filings of one second of arrival.
 type filings struct {
 	arrival  reading.Second
 	toEnd    uint32 // seconds from the arrival to the last of its step
@@ -143,7 +143,8 @@ func (c *Counter) Lots() (lots []*Lot) {
 // Takes reports whether a count is to include the punctual readings of a cell that arrived in a second, or the delayed ones. Nil takes all.
 type Takes func(cell grid.Cell, arrival reading.Second, delayed bool) bool
 
-// Count matches each of a block's readings once, and gives it to all the counters. They also get the notes, but not those of what is missing.
+// Count matches each of a block's readings to a segment once, and gives it to all the counters.
+// The counters also get the block's notes, except the notes on what is missing.
 func (r *Region) Count(b *past.Block, takes Takes, counters []*Counter) {
 	noted := r.placesIn(b, takes)
 	for _, c := range counters {

@@ -97,7 +97,7 @@ func (c *Conditions) AddLots(in *city.City, lots []*Lot) (unmatched uint64) {
 	return unmatched
 }
 
-// FactsOf returns those of a segment. Each cell within its reach counts alike, and the unit is one second of them all.
+// FactsOf returns a segment's facts. Each cell within the segment's reach counts alike, and the unit is one second of all those cells.
 func (a *Atlas) FactsOf(c *Conditions, s roads.Segment) (sum CellFacts) {
 	if c.Normal() {
 		return sum

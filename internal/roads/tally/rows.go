@@ -65,7 +65,7 @@ func (w *Window) Piece(summer *keyed.Summer, index int) *table.Packed {
 	return m.piece.Pack()
 }
 
-// passOver gives rows to the segments before one, which have no readings. The first such row is the piece's common one.
+// passOver gives rows to the segments before until, which have no readings. The first such row becomes the piece's common row.
 func (m *rowMaker) passOver(until int) {
 	var none keyed.Sum
 	for ; m.next < until; m.next++ {

@@ -84,7 +84,7 @@ func meets(m *roads.Map, junction roads.Junction, own roads.Segment, others []ro
 	return false
 }
 
-// streetsNamed returns the segments of the streets that have a name, or else of those whose names contain its words.
+// streetsNamed returns the segments of the streets with exactly the given name, or else of the streets whose names contain its words.
 func streetsNamed(m *roads.Map, name string) []roads.Segment {
 	terms := search.Parse(name)
 	whole := strings.Join(terms, " ")

@@ -12,16 +12,16 @@ const LingerMS = 120_000
 
 // An Event is a bottleneck that is followed from one window or step to the next.
 type Event struct {
-	Segments []string // the ids of those that it last had. Ids outlast a version of the map.
+	Segments []string // the ids of the segments that it last had. Ids outlast a version of the map.
 	LastMS   int64    // the end of the last window in which it had a queue
 
 	// Of the newest window.
 	Queues []*Queue // the greatest delay first. A thin feed often shows one queue as several.
-	Joined bool     // it has none, since an older event has taken its queue
+	Joined bool     // it has no queue, since an older event has taken its queue
 }
 
-// Follow gives each queue of a window to the oldest event with which it shares a segment. The events are in order of age.
-// It returns the events that begin, which are those of the other queues that are sure.
+// Follow gives each queue of a window to the oldest event with which it shares a segment. The events must be in
+// order of age. It returns a new event for each remaining queue that is sure to be a bottleneck.
 func (r Roads) Follow(events []*Event, queues []Queue, endMS int64) (begun []*Event) {
 	having := map[string][]int{}
 	for i, e := range events {

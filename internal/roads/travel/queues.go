@@ -18,10 +18,10 @@ const (
 	// Without that vehicle, its mean is at most this much above the speed that makes it slow.
 	allowance = 1.1
 
-	// Streets have a queue at every signal. One is a bottleneck if it costs each vehicle more than a red,
-	// by so many readings, on segments that have so many vehicles.
+	// Streets have a queue at every signal. A queue is a bottleneck only if it costs each vehicle more than a red
+	// light (sureS), and is shown by leastPassing readings, on segments with leastVehicles vehicles.
 	sureS, leastPassing, leastVehicles = answer.StopS, 20, 3
-	// It then lasts for as long as it costs this much.
+	// A bottleneck then lasts for as long as it costs lastingS.
 	lastingS = 60
 
 	// A queue goes on across segments of this length in all that are not slow, since a thin feed leaves holes in it.
@@ -152,9 +152,9 @@ func (r Roads) linkOf(s roads.Segment, slow []Slow) link {
 	return link{to: -1}
 }
 
-// onward returns the segment that goes straight on from the end of another, and the index of the slow one that turns least. Either may be -1.
+// onward returns the segment that goes straight on from the end of s, and the index of the slow segment that turns least from s. Either may be -1.
 func (r Roads) onward(s roads.Segment, slow []Slow) (straight roads.Segment, to int) {
-	const overM = 10 // a bearing is taken
+	const overM = 10 // the distance over which a bearing is taken
 	straight, to = -1, -1
 	leastTurn, leastSlowTurn := 45.0, 135.0
 	line, length := r.Points(s), r.LengthM(s)

@@ -14,7 +14,7 @@ const QuarterHourS = 900
 // leastQuarterHours must have an estimate for any figure. With fewer, p95 would be the slowest.
 const leastQuarterHours = 20
 
-// lottrPeriods are those of 23 CFR 490.511(b)(1).
+// lottrPeriods are the periods of the US Level of Travel Time Reliability, 23 CFR 490.511(b)(1).
 var lottrPeriods = [...]struct {
 	days, hours string
 	weekend     bool

@@ -65,7 +65,7 @@ type step struct {
 	fromM, toM float64
 	segment    roads.Segment
 	junction   roads.Junction
-	before     int32 // the step that it follows, among those that are settled, or -1
+	before     int32 // the index of the step that it follows, among the settled steps, or -1
 	arrives    bool
 }
 

@@ -45,7 +45,7 @@ const (
 	Unknown  State = iota // it is missing, incomplete or stale
 	Withheld              // it has too few readings to show them
 	Mixed                 // its readings may be another road's
-	Empty                 // it has none
+	Empty                 // it has no readings
 	Measured              // it has readings of its own
 )
 
@@ -74,13 +74,13 @@ type Moment struct {
 	MPS  float64
 }
 
-// TrafficOf takes a complete answer that is not withheld, over so many seconds.
+// TrafficOf returns the traffic that an answer shows over the given seconds. The answer must be complete, and not withheld.
 func TrafficOf(a *answer.Answer, evidence answer.Evidence, weight reading.Weight, seconds int) Traffic {
 	if a.Count == 0 {
 		return Traffic{State: Empty}
 	}
 	t := Traffic{State: Measured, Count: a.Count, Standing: a.Standing, Seconds: seconds, MeanMPS: MeanByTime(a, weight), Vehicles: int(a.Flow.Fleet.Sampling.Vehicles), Evidence: evidence}
-	if t.Vehicles == 0 && !evidence.Thin { // The readings name no vehicles, so those that one stop leaves stand in for the others'.
+	if t.Vehicles == 0 && !evidence.Thin { // The readings name no vehicles, so the readings that remain without one stop stand in for the other vehicles' readings.
 		t.Vehicles, t.Evidence.Passing, t.Evidence.PassingMPS = leastVehicles, evidence.Others, evidence.MeanMPS
 	}
 	return t

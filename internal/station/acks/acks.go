@@ -13,7 +13,7 @@ import (
 type Origin struct {
 	Router string
 	ID     uint64
-	// These are as in wire.ForwardedBatch.
+	// Lent and Through are as in wire.ForwardedBatch.
 	Lent    bool
 	Through reading.Second
 }
@@ -27,7 +27,7 @@ func (r *Replies) Saved(to Origin) {
 	reply.Saved = append(reply.Saved, to.ID)
 }
 
-// Statuses gives each reading's status, with the transfers that explain those which the group does not own.
+// Statuses replies with each reading's status, and with the slot transfers that explain any reading which the group does not own.
 func (r *Replies) Statuses(to Origin, statuses []reading.Status, transfers []ownership.Transfer) {
 	r.Others(to, wire.Ack{Statuses: statuses, Transfers: transfers})
 }
@@ -63,7 +63,7 @@ func (r *Replies) Announce(router string, leader wire.Leader) {
 // Empty has a message sent to a router even if there is nothing to acknowledge.
 func (r *Replies) Empty(router string) { r.out.For(router) }
 
-// Take returns the messages but for those that may wait, and forgets them.
+// Take removes and returns the replies, except the replies that may wait.
 func (r *Replies) Take(mayWait func(router string, m *wire.Acks) bool) []outbox.Item[wire.Acks] {
 	return r.out.Take(mayWait)
 }

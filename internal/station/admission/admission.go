@@ -45,11 +45,11 @@ const (
 	// It is lowered only once the shortage has lasted for patience, or if demand has surged to margin times that.
 	patience = 1500 * time.Millisecond
 	// Where the cores are short, their idle share says how far to move the limit, and it rises by at least the factor creep.
-	// Otherwise it is multiplied by cut or by rise. A change takes two rounds to show, so these steps are small.
+	// Otherwise it is multiplied by cut or by rise. A change takes two rounds to show, so the steps are small.
 	creep, cut, rise = 1.01, 0.9, 1.03
-	// At least this share of the cores' work does not grow with the readings, so those may grow by more than the work.
+	// At least fixedShare of the cores' work does not grow with the readings, so the readings may grow by more than the work may.
 	fixedShare = 0.35
-	// The steps grow while nothing waits. During a surge they do so only if the cores could do ampleRoom times their work.
+	// The steps grow while nothing waits. During a surge they grow only if the cores could do ampleRoom times their work.
 	ampleRoom = 2
 	// leastLimit is so few readings a second that a station's cost hardly depends on them, so shedding more would not help.
 	leastLimit = 1000
@@ -61,9 +61,9 @@ const (
 	hopelessWait = 1500 * time.Millisecond
 	// Traffic begins with a trickle from vehicles whose clocks are fast, so the demand of its first rounds says nothing of the usual.
 	firstRounds = 10
-	// So many readings a second cost about as much as the rounds of a station that has none.
+	// readingsPerWeight readings a second cost about as much as the rounds of a station without readings.
 	readingsPerWeight = 8000
-	// The usual demand is an average over about so many rounds.
+	// The usual demand is an average over about usualRounds rounds.
 	usualRounds = 20
 	// A round's allowance of old readings is halved by a shortage, down to leastOld, and grows by margin while it is used in full or is more than enough.
 	leastOld, mostOld = 500, 1 << 30
@@ -76,13 +76,13 @@ type round struct {
 	queued     time.Duration // likewise, but only for room in a log or for the uplink
 	delay      time.Duration // the longest of any timer
 	live, old  int           // readings that were offered
-	delayed    int           // of the live ones, those that have missed their own second's seal
-	own        int           // of the live ones, those from the station's own senders
-	unread     int           // about so many more were refused before they were decoded
-	oldTaken   int           // of those, from the station's own senders
+	delayed    int           // the live readings that have missed their own second's seal
+	own        int           // the live readings from the station's own senders
+	unread     int           // about how many more were refused before they were decoded
+	oldTaken   int           // the old readings that were taken from the station's own senders
 	demand     float64       // live readings a second, in this round and the one before
-	pressure   float64       // the demand, with the unread ones
-	taken      float64       // of those, what the limit allowed
+	pressure   float64       // the demand, including the unread readings
+	taken      float64       // how much of the demand the limit allowed
 	oldDemand  float64       // old readings a second, likewise
 }
 
@@ -104,7 +104,7 @@ type Controller struct {
 	ended              [5]round      // newest first
 	withTraffic        int           // rounds in a row
 
-	// These are in live readings a second.
+	// The following are in live readings a second.
 	limit      float64 // 0 for none
 	firstLimit float64
 	untroubled float64 // a little less than the limit that was last too high
@@ -126,13 +126,13 @@ type Controller struct {
 	noPast       bool
 }
 
-// NoteWait says that some work has waited in a queue for so long.
+// NoteWait records that some work has waited in a queue for d.
 func (c *Controller) NoteWait(d time.Duration) {
 	c.present.queued = max(c.present.queued, d)
 	c.NoteLateRound(d)
 }
 
-// NoteLateRound says that a round has waited for a core for so long.
+// NoteLateRound records that a round has waited for a core for d.
 func (c *Controller) NoteLateRound(d time.Duration) { c.present.wait = max(c.present.wait, d) }
 
 // NoteDelay says that a timer was so late. If that is long, or demand has just surged, and the cores are full too, the limit begins before the readings that have piled up are taken.

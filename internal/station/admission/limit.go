@@ -1,8 +1,8 @@
 package admission
 
-// followDemand moves the usual demand towards the present one. Over the first rounds of traffic it is their plain mean.
+// followDemand moves the usual demand towards the present demand. Over the first rounds of traffic, the usual demand is the rounds' plain mean.
 func (c *Controller) followDemand() {
-	demand := min(c.ended[0].demand, c.ended[2].demand) // A burst shows in only one of these.
+	demand := min(c.ended[0].demand, c.ended[2].demand) // A burst shows in only one of the two rounds.
 	if demand > c.usual || !c.ended[0].sendersAreBehind() {
 		c.usual += (demand - c.usual) / float64(min(max(c.withTraffic, 1), usualRounds))
 	}
@@ -65,8 +65,8 @@ func (c *Controller) lowerLimit(room float64) {
 	}
 }
 
-// waitsForOthers reports whether the station's usual load is too small a part of the cores' work for shedding it to help.
-// Most of what a light station costs is its rounds, and those cost the same when they carry only counts of what was shed.
+// waitsForOthers reports whether the station's usual load is too small a part of the cores' work for shedding it to help. Most of
+// what a light station costs is its rounds, and rounds cost the same when they carry only counts of what was shed.
 func (c *Controller) waitsForOthers() bool {
 	return c.Light && min(c.ended[0].wait, c.ended[1].wait) <= hopelessWait && min(c.ended[0].queued, c.ended[1].queued) <= longWait
 }

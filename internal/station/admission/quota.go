@@ -40,8 +40,9 @@ func (q *Quota) TakeLive(shed reading.Share, vehicle uint64) bool {
 // TakesAllLive reports whether TakeLive need not be asked.
 func (q *Quota) TakesAllLive(shed reading.Share) bool { return shed == 0 && !q.limitsLive }
 
-// TakeOld reports whether a reading that can only be looked up is taken. While those are shed, an urgent one may still be.
-// Urgent ones that are shed count too, so a backlog leaves a debt and gets no room: it would have the logs searched while the cores are short.
+// TakeOld reports whether an old reading, which can only be looked up, is taken. While old readings are shed, an
+// urgent reading may still be taken. Urgent readings that are shed use up the quota too, so a backlog drives it below
+// zero and gets no room: a backlog would have the logs searched while the cores are short.
 func (q *Quota) TakeOld(shed, urgent bool) bool {
 	switch {
 	case !shed && (!q.limitsOld || q.old > 0):
@@ -117,8 +118,8 @@ type decoding struct {
 	left    atomic.Int64
 }
 
-// MayDecode reports whether there is time to decode about so many readings from JSON. Any goroutine may call it.
-// It may leave a debt, so that a request of any size has its turn.
+// MayDecode reports whether there is time to decode about the given number of readings from JSON. Any
+// goroutine may call it. The quota may go below zero, so that a request of any size has its turn.
 func (c *Controller) MayDecode(readings int) bool {
 	if d := &c.decoding; d.limited.Load() {
 		if d.left.Load() <= 0 {

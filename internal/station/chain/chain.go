@@ -186,7 +186,7 @@ func (c *Chain) Fill(trusted epoch.Link, section Section) bool {
 	}
 	link := section.Base
 	for _, digest := range section.Digests {
-		c.put(link, digest) // even one that it has, since the link before it may be false
+		c.put(link, digest) // even a digest that the chain has, since the link before it may be false
 		c.store.unsaved.add(c.id, link, digest)
 		link = link.Next(digest)
 	}

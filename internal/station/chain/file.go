@@ -216,7 +216,7 @@ func (s *Store) Advance(now node.Now, expired func(city.StationID, reading.Secon
 	})
 }
 
-// rotate returns the file to append to, and the names of those to remove.
+// rotate returns the file to append to, and the names of the expired files to remove.
 func (s *Store) rotate(now node.Now, expired func(city.StationID, reading.Second) bool) (_ *file, old []string) {
 	if n := len(s.files); n == 0 || now.Mono >= s.files[n-1].until {
 		f := &file{number: 1, until: now.Mono + fileAge, newest: map[city.StationID]reading.Second{}}

@@ -62,12 +62,12 @@ type group struct {
 	relay   string             // the partner that its packed frames go to, once it has proved the quicker
 
 	speculative []byte
-	packed      packings            // of that
-	copies      map[string]sentCopy // what each subscriber was sent of it
-	added       *difference         // since then
+	packed      packings            // the packed forms of the speculative frame
+	copies      map[string]sentCopy // what each subscriber was sent of the speculative frame
+	added       *difference         // the readings added since the speculative frame
 
 	stamp  epoch.Stamp // for the next frame
-	finals []*final    // oldest first: those that may yet have to be sent, and the newest
+	finals []*final    // oldest first: the frames that may yet have to be sent, and the newest frame
 }
 
 // A final is a frame that can no longer change.
@@ -229,7 +229,7 @@ func (s *Sender) Lost(now node.Now, peer string) {
 	}
 }
 
-// flush sends the final frames that the windows have room for, in order, and drops those that have waited too long.
+// flush sends the final frames that the send windows have room for, in order, and drops frames that have waited too long.
 func (s *Sender) flush(now node.Now, g *group) {
 	for _, f := range g.finals {
 		if now.Mono-f.readyAt > maxWait {

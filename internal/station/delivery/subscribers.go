@@ -41,8 +41,8 @@ func (s *Sender) subscribe(now node.Now, from string, m *wire.SubscribeFrames) {
 	}
 }
 
-// sendUnrelayed sends a merger the frames that its partner may not have relayed before it fell silent.
-// It could not fetch one that was delivered before its seal, until that is committed.
+// sendUnrelayed sends a merger the frames that its partner may not have relayed before falling silent. The
+// merger could not fetch a frame that was delivered ahead of its seal until the seal is committed.
 func (s *Sender) sendUnrelayed(now node.Now, merger string) {
 	for _, id := range slices.Sorted(maps.Keys(s.groups)) {
 		g := s.groups[id]

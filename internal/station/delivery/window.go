@@ -11,9 +11,9 @@ const (
 	// A window is full while this many frames are unacknowledged. It is counted
 	// in frames, because one group's are a thousand times as large as another's.
 	windowFrames = 2
-	// It has run out while one of them has been unacknowledged for this long, since the link then has hardly room for a frame a second.
+	// A window has run out while one of its frames has been unacknowledged for windowTime, since the link then has hardly room for a frame a second.
 	windowTime = 750 * time.Millisecond
-	// It keeps running out once so many frames, speculative or final, have found it so, with no pause of forgetAfter.
+	// A window keeps running out once persistentAfter frames, speculative or final, have found it run out, with no pause of forgetAfter.
 	persistentAfter = 2
 	forgetAfter     = 2 * time.Second
 )

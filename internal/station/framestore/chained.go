@@ -12,9 +12,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A second has one first frame, and a chain of digests says which. So it does not matter who sends it.
-// No chain covers a later frame. That is taken only where there is none, and only from a station that could have made it.
-// One that has left may have been stolen since, so it is asked only after the members.
+// A second has one first frame, and a chain of digests says which frame it is. So it does not matter who sends a first frame. No
+// chain covers a later frame, which is therefore taken only where there is none yet, and only from a station that could have made
+// it. A station that has left the group may have been stolen since, so it is asked only after the members.
 
 // A Chain knows the digests of the groups' frames.
 type Chain interface {
@@ -132,14 +132,14 @@ func (idx *seriesIndex) isSecondOffer(second reading.Second, o offer) bool {
 	return false
 }
 
-// KeepOnly forgets a second's first frames, except those with some digests. The next process finds them on the disk again.
+// KeepOnly forgets a second's first frames, except the frames with the given digests. The next process finds the forgotten frames on the disk again.
 func (st *Store) KeepOnly(group city.StationID, second reading.Second, digests []epoch.Hash) {
 	idx, kept := st.index(Series{Group: group}), []uint64(nil)
 	if !st.Has(Series{Group: group}, second) {
 		return
 	}
 	if len(digests) > 0 {
-		read := st.Read(idx.series, second, second) // This takes a thief, and the logic can wait for it.
+		read := st.Read(idx.series, second, second) // Only a stolen station causes this read, so the state machine can wait for it.
 		for _, b := range read.Run() {
 			if digest, _ := st.kind.Digest(b); slices.Contains(digests, digest) {
 				kept = append(kept, xxhash.Sum64(b))

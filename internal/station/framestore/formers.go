@@ -19,7 +19,7 @@ type formers struct {
 	askNow bool
 }
 
-// finishedEpochs are those of which a station has made all the frames that it will.
+// finishedEpochs are the epochs of which a station has made all the frames that it will make.
 type finishedEpochs struct {
 	newest uint32
 	except []uint32
@@ -83,7 +83,7 @@ func (st *Store) mayFillGaps(idx *seriesIndex) []city.StationID {
 	return nil
 }
 
-// mayHave returns the former members that may have the frame of a due second. Mergers themselves ask those of epochs that are not closed.
+// mayHave returns the former members that may have the frame of a due second. Mergers themselves ask the members of epochs that are not closed.
 func (st *Store) mayHave(idx *seriesIndex, due reading.Second) (stations []city.StationID) {
 	row, second := st.view.Groups[idx.series.Group], due
 	if idx.series.Delay > 0 {
@@ -112,7 +112,7 @@ func (st *Store) mayHave(idx *seriesIndex, due reading.Second) (stations []city.
 	return stations
 }
 
-// askFormers asks for the digests of those that are awaited.
+// askFormers asks the awaited former members for their digests.
 func (st *Store) askFormers(idx *seriesIndex) {
 	stations := st.mayFillGaps(idx)
 	if idx.formers.askNow && st.isMember(idx.series.Group) {

@@ -9,8 +9,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 )
 
-// Frames outlive the retention until the view says that the store has what is made of them, however full the disk is.
-// The exceptions are those that the archive has, since history's bins can be made from there too, and those that may only show idle time.
+// Frames outlive the retention, however full the disk is, until the view says that the history store has what is made of them. The exceptions are frames
+// whose readings are in the archive, since history's bins can be made from the archive too, and frames that may show only idle time.
 
 // HeldFrom returns the due second from which a group's frames are kept whatever their age.
 func (st *Store) HeldFrom(group city.StationID) reading.Second {

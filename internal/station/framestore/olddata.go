@@ -17,7 +17,8 @@ import (
 // No chain covers the frames from before an upgrade. A station that has left the group may hold their last copies, or may have been
 // stolen since. So a member first copies what another member has, and then takes only what none of those frames contradicts.
 
-// mayTakeInherited reports whether such a frame can be kept. If it is refused and would be missed, the peer is still needed.
+// mayTakeInherited reports whether a frame from before the upgrade can be kept. If the frame
+// is refused and would be missed, the peer that offered it is still needed.
 func (st *Store) mayTakeInherited(task *repairTask, encoded []byte) bool {
 	f, idx := frame.Reopen(encoded), st.indexFor(task.series)
 	held := len(idx.between(f.Second, f.Second))
@@ -31,7 +32,7 @@ func (st *Store) mayTakeInherited(task *repairTask, encoded []byte) bool {
 		task.gap = f.Second
 		return true
 	}
-	read := st.Read(task.series, f.Second, f.Second) // Honest stations hardly ever differ so, and the logic can wait for this.
+	read := st.Read(task.series, f.Second, f.Second) // Honest stations hardly ever differ like this, so the state machine can wait for the read.
 	defer read.Finish()
 	frames := read.Run()
 	if len(frames) == held && !slices.ContainsFunc(frames, func(b []byte) bool { return oldlog.Contradicts(f, frame.Reopen(b)) }) {

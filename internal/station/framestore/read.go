@@ -16,7 +16,7 @@ import (
 // chunkBytes is about the most that is read in one call.
 const chunkBytes = 128 << 10
 
-// These are about the CPU times to read and check a kilobyte of compressed frames, and to decompress one.
+// The approximate CPU times to read and check a kilobyte of compressed frames, and to decompress a kilobyte.
 const workPerStoredKB, workPerKB = 200 * time.Nanosecond, 500 * time.Nanosecond
 
 // An item is a frame to be read. Reading sets its entry's damaged if it cannot be.
@@ -103,8 +103,8 @@ func (j *readJob) isIntact(it *item, stored []byte) (intact bool) {
 	return intact
 }
 
-// read returns the bytes of the first item and of those that follow it on the disk.
-// What cannot be read is zeroed, and so fails its checksum like any other damage.
+// read returns the bytes of the first item and of the items that follow it on the disk. What
+// cannot be read is zeroed, and so fails its checksum like any other damage.
 func (j *readJob) read(folder disk.Folder, items []item) []byte {
 	first := items[0]
 	end := first.offset + first.size

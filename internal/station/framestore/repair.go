@@ -169,8 +169,8 @@ func (st *Store) receiveDigests(from string, m *wire.FrameDigests) {
 	}
 }
 
-// areFinal reports whether some digests cover all that their sender will ever make of the epochs that this station knows to be closed,
-// and all that it can make of those in doubt.
+// areFinal reports whether some digests cover all that their sender will ever make of the epochs that
+// this station knows to be closed, and all that the sender can make of the epochs in doubt.
 func (st *Store) areFinal(m *wire.FrameDigests) bool {
 	return !m.Preserving && !slices.ContainsFunc(st.view.Groups[m.Group].Epochs, func(e epoch.Epoch) bool {
 		return e.Closed && (e.Number > m.Epoch || slices.Contains(m.Unfinished, e.Number))

@@ -23,9 +23,9 @@ type startupRepair struct {
 	due      bool
 	member   bool
 	round    int      // how often it has begun again
-	compared []string // the stations whose frames are all on this station's disk; if it is no member, those that have said that they are restored
+	compared []string // the stations whose frames are all on this station's disk; if this station is no member, the members that have said that they are restored
 
-	postponed []*repairTask // from former members, until all present ones are compared
+	postponed []*repairTask // repairs from former members, which wait until all present members are compared
 }
 
 func (r *startupRepair) postpone(task *repairTask) {
@@ -73,7 +73,7 @@ func (st *Store) missing(idx *seriesIndex) int {
 	return max(0, missing-st.Chain.Frameless(idx.series.Group, first, idx.newest))
 }
 
-// beginStartupRepair makes the station wait for the groups that it is in, and for those in which it may have been replaced while it was down.
+// beginStartupRepair makes the station wait for the groups that it is in, and for groups in which it may have been replaced while it was down.
 func (st *Store) beginStartupRepair() {
 	for group, g := range st.view.Groups {
 		if group == st.self || slices.Contains(g.Stations(), st.self) {
@@ -111,7 +111,8 @@ func (st *Store) indexesFor(group city.StationID) (indexes []*seriesIndex) {
 
 func (st *Store) votes(group city.StationID) bool { return st.Votes == nil || st.Votes(group) }
 
-// awaited names a station that may have frames which this one lacks. If this one has no seat in the group, it names a member that may lack some.
+// awaited names a station that may have frames which this station lacks. If this station has no
+// seat in the group, it names a member that may lack some of this station's frames.
 func (st *Store) awaited(idx *seriesIndex) (string, bool) {
 	r := &idx.startupRepair
 	if !r.due || !r.member && st.view.Nodes[st.self.Name()].Draining {
@@ -120,7 +121,7 @@ func (st *Store) awaited(idx *seriesIndex) (string, bool) {
 	if member := st.awaitedMember(idx); member != "" {
 		return member, true
 	}
-	for _, task := range st.repairs.tasks { // If all the members are new, only a former one has the frames.
+	for _, task := range st.repairs.tasks { // If all the members are new, only a former member has the frames.
 		if task.series == idx.series && !slices.Contains(r.compared, task.peer) {
 			return task.peer, true
 		}

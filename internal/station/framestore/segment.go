@@ -61,7 +61,7 @@ func ofNewerFormat(name string) bool {
 	return n > 2
 }
 
-// An openSegment is the one that is being appended to. Its size and records are those of its durable part.
+// An openSegment is the segment that is being appended to. Its size and records describe only its durable part.
 type openSegment struct {
 	number  uint32
 	file    disk.File

@@ -104,7 +104,7 @@ func (st *Store) scrub(now node.Now) {
 	}
 }
 
-// stagger returns a fraction of period that differs between stations, so that those on one machine take turns.
+// stagger returns a fraction of period that differs between stations, so that stations on one machine take turns.
 func (st *Store) stagger(period time.Duration) time.Duration {
 	return period * time.Duration(1+uint32(st.self)*0x9e3779b9>>24) / 256
 }
@@ -174,7 +174,7 @@ func (st *Store) finish(now node.Now, r request, job *readJob) {
 	if r.peer != "" {
 		st.env.Send(r.peer, r.reply(job))
 		st.throttle.charge(now.Mono, job.work)
-		if r.series.Delay == wire.ArrivalsDelay { // One second of those can be many times the size that a reply should have.
+		if r.series.Delay == wire.ArrivalsDelay { // One second of arrivals can be many times the size that a reply should have.
 			st.throttle.chargeUplink(now.Mono, len(job.reply))
 		}
 	} else if len(job.items) > 0 && job.through < r.to && len(st.reads.requests) < maxRequests {

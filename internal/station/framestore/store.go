@@ -70,7 +70,7 @@ type Store struct {
 	graces []schedule.Grace // of 0.9.0, while the view has its epochs
 
 	indexes       []*seriesIndex // in order of series
-	segments      []segment      // those that are no longer written to, oldest first
+	segments      []segment      // the segments that are no longer written to, oldest first
 	newest        reading.Second
 	shortOfRoom   bool // as Store.ShortOfRoom
 	starvation    starvation

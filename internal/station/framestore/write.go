@@ -18,7 +18,7 @@ const (
 	writeBytes    = 512 << 10
 	writeDelay    = 30 * time.Second
 	minWriteDelay = 4 * time.Second
-	// maxWriteBytes keeps one sync of the store from holding up those of the log for long.
+	// maxWriteBytes keeps one sync of the store from holding up the log's syncs for long.
 	maxWriteBytes = 8 << 20
 	writeRetry    = time.Second
 
@@ -34,7 +34,7 @@ const (
 
 // writeState tracks frames on their way from memory to the disk. One write runs at a time.
 type writeState struct {
-	queue       []queued // in order of arrival, including those being written
+	queue       []queued // in order of arrival, including the frames being written
 	queuedBytes int
 	unwritten   map[key][]byte
 	waitingFrom time.Duration // when the queue began, or last moved

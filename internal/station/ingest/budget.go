@@ -48,7 +48,7 @@ func (a *reservation) admit(size int64) error {
 	return nil
 }
 
-// mostReadings returns about how many readings so much JSON can have.
+// mostReadings returns about how many readings fit in the given bytes of JSON.
 func mostReadings(bytes int) int { return 1 + bytes/jsonReadingBytes }
 
 func (a *reservation) take(bytes int) error {

@@ -27,11 +27,11 @@ const (
 	// Once other connections have woken the station twice within nap, they do not for as long again.
 	nap = 20 * time.Millisecond
 
-	// A worker's part of a pass ends with so much work, in bytes of a stream. What that yields stays in the processor's cache.
+	// A worker's part of a pass ends after passWork of work, measured in bytes of a stream. What it decodes then stays in the processor's cache.
 	passWork = 256 << 10
-	// A read is as much work as so many bytes, and a byte of JSON as jsonCost.
+	// A read costs as much work as readWork bytes, and a byte of JSON as much as jsonCost bytes.
 	readWork = 512
-	// Collect makes at most so many passes.
+	// Collect makes at most maxPasses passes.
 	maxPasses = 128
 )
 
@@ -41,9 +41,9 @@ type reader struct {
 	round       uint32 // how often Collect has been called
 	collectedAt time.Duration
 
-	unread, reading []*conn    // for the next pass, and those of the present one
-	harvested, idle []*harvest // those that wait for the logic, in order; and for reuse
-	offering        []*harvest // the logic's own
+	unread, reading []*conn    // the connections for the next pass, and for the present pass
+	harvested, idle []*harvest // harvests that wait for the state machine, in order; and harvests for reuse
+	offering        []*harvest // belongs to the state machine
 }
 
 // A harvest is what one worker has decoded in a pass.
@@ -52,7 +52,7 @@ type harvest struct {
 	buffer   []byte
 	readings []reading.Reading // of the offers, end to end
 	offers   []*offer
-	refused  map[access.Digest]int // about so many more were not decoded
+	refused  map[access.Digest]int // by token: about how many more readings were not decoded
 }
 
 // serve makes a pass whenever a connection has something, until there are no connections.
@@ -104,7 +104,7 @@ func (s *Server) Collect(now node.Now) {
 	s.serving.Unlock()
 }
 
-// pass reads the connections that the last pass left, and perhaps those that have become ready. It reports whether it has left any.
+// pass reads the connections that the last pass left and, if look is set, the connections that have become ready. It reports whether it has left any.
 func (s *Server) pass(look bool) (more bool) {
 	conns := s.reading[:0]
 	for _, c := range s.unread {
@@ -134,7 +134,7 @@ func (s *Server) pass(look bool) (more bool) {
 	return len(s.unread) > 0
 }
 
-// readAll reads the first so many of some connections.
+// readAll reads as many of the connections, from the first on, as fit in one pass, and returns how many.
 func (s *Server) readAll(conns []*conn) (done int) {
 	work := 0
 	for _, c := range conns {

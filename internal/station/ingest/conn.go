@@ -142,7 +142,7 @@ func (c *conn) read(h *harvest) (n int) {
 	return n
 }
 
-// write sends the replies that are due. Those for which the socket has no room are left to a goroutine.
+// write sends the replies that are due. Replies for which the socket has no room are left to a goroutine.
 func (c *conn) write(now time.Duration) {
 	c.waiting = c.protocol.reply(now)
 	if c.tls == nil {

@@ -42,7 +42,7 @@ const (
 	lonField
 	latField
 	speedField
-	headingField // this and those after it are optional
+	headingField // this field and the later fields are optional
 	classField
 	tagField
 	fieldCount

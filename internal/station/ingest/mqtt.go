@@ -17,8 +17,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
-// A station speaks MQTT, but is no broker: it passes no message on and remembers no session.
-// It needs none even for QoS 2, because a reading that is sent twice counts once anyway.
+// A station speaks MQTT, but is no broker: it passes no message on and remembers no session. It needs
+// no session even for QoS 2, because a reading that is sent twice counts once anyway.
 const (
 	// ReadingsTopic, and every topic below it, takes readings.
 	ReadingsTopic = "gridline/readings"
@@ -34,7 +34,7 @@ const (
 	maxHoldUp    = 400 * time.Millisecond
 	maxOvertaken = 8192
 
-	// A connection is not read while so many bytes of replies wait for its sender to read them.
+	// A connection is not read while maxUnread bytes of replies wait for its sender to read them.
 	maxUnread = 64 << 10
 
 	connectTimeout = 10 * time.Second
@@ -216,14 +216,14 @@ func (c *mqttClient) take(b []byte, h *harvest) []byte {
 	}
 }
 
-// cut is cutPacket, but of an oversized message with QoS 0 it returns the start, and how many bytes that lacks. Before version 5
-// a client cannot be told the limit, and to hang up on a bridge for one device's message would lose those of all the others.
+// cut is cutPacket, except that for an oversized message with QoS 0 it returns the message's start, and how many bytes are still to come. Before version
+// 5 a client cannot be told the limit, and hanging up on a bridge for one device's message would lose all the other devices' messages.
 func (c *mqttClient) cut(b []byte) (packet, body []byte, missing int, err error) {
 	packet, body, err = cutPacket(b, maxPacketBytes)
 	if err != violation(packets.DisconnectPacketTooLarge) || c.version == mqtt5 || b[0]>>4 != packets.PUBLISH || b[0]>>1&3 != 0 {
 		return packet, body, 0, err
 	}
-	const start = 65 << 10 // has any topic
+	const start = 65 << 10 // long enough for any topic
 	if len(b) < start {
 		return nil, nil, 0, nil
 	}

@@ -27,10 +27,10 @@ type message struct {
 	err         error // why nothing was offered
 }
 
-// acks is the messages of one connection that wait for theirs.
+// acks holds one connection's messages that wait for their acknowledgements.
 type acks struct {
 	queue     []*offer // in the order of their arrival
-	ready     int      // how many of those are settled
+	ready     int      // how many messages in queue are settled
 	overtaken int      // messages that have left the queue, and are acknowledged as soon as they are settled
 	hungUp    bool     // no more are sent
 }
@@ -50,7 +50,7 @@ func (c *mqttClient) publish(p publish, h *harvest) error {
 	if c.subscribed && (len(p.topic) <= batchBytes || o.hold(len(p.topic))) {
 		o.topic = string(p.topic)
 	}
-	if p.qos > 0 || c.subscribed { // Otherwise nothing need be kept, so it holds up no other.
+	if p.qos > 0 || c.subscribed { // Otherwise no reply is due, so the message is not queued, and holds up no other.
 		o.conn, c.queue = &c.conn, append(c.queue, o)
 	}
 	// What is wrong with it is also logged, since most devices are not told, or do not listen.
@@ -147,11 +147,11 @@ func (c *mqttClient) settle(o *offer) {
 // overtaken takes the place of a message's time of arrival once it has left the queue.
 const overtaken = -1
 
-// reply acknowledges messages in the order of their arrival, except those that take long.
+// reply acknowledges messages in the order of their arrival, except that later messages may overtake a message that takes long.
 func (c *mqttClient) reply(now time.Duration) (waiting bool) {
 	done := 0
 	for ; done < len(c.queue); done++ {
-		// The newest message overtakes none, since some clients take its ack for that of all, and leave.
+		// The newest message overtakes no other, since some clients take its ack as the ack of all their messages, and leave.
 		o, newest := c.queue[done], done == len(c.queue)-1 && !c.closed
 		if o.settled && (!newest || c.overtaken == 0) {
 			c.ready--
@@ -215,9 +215,9 @@ func (c *mqttClient) acknowledge(m *offer) bool {
 	return true
 }
 
-// cannotBeRefused reports whether a message asks for an ack, and its sender has no way to take no for an answer. That is
-// so of a bridge before version 5: it cannot drop a message, so it would offer a late one for ever, and hold back all
-// behind it. It is turned away at its first message, where its operator will notice, and not at its first late one.
+// cannotBeRefused reports whether a message asks for an ack, and its sender has no way to take no for an answer. A bridge before version
+// 5 is such a sender: it cannot drop a message, so it would offer a late message for ever, and hold back all messages behind it. It is
+// turned away at its first message, where its operator will notice, and not at its first late message.
 func (c *mqttClient) cannotBeRefused(p publish) bool {
 	return c.bridge && c.version < mqtt5 && p.qos > 0 && !c.isBridgeState(p.topic)
 }

@@ -9,7 +9,7 @@ import (
 	old "github.com/eclipse/paho.mqtt.golang/packets"
 )
 
-// The rest of the package knows the packets of version 5 only. Those of older versions are translated here.
+// The rest of the package knows the packets of version 5 only. Packets of older versions are translated here.
 const (
 	mqtt31 = 3
 	mqtt5  = 5

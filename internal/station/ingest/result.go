@@ -40,7 +40,7 @@ type unsavedReading struct {
 // An outcome is what became of a submission.
 type outcome struct {
 	invalid  []invalidReading
-	hints    map[int]string // by index among those offered, for readings whose time seems to be in another unit
+	hints    map[int]string // by index among the offered readings, for readings whose time seems to be in another unit
 	statuses []reading.Status
 	seconds  []reading.Second   // of the readings that were offered
 	times    *schedule.Schedule // when the last got its status
@@ -109,7 +109,7 @@ func (s *Server) submit(sender *access.Principal, sent submission) *outcome {
 func timeUnitHints(readings []reading.Reading) (hints map[int]string) {
 	for i := range readings {
 		if text := mistake.TimeUnit(readings[i].Time); text != "" {
-			// One is enough to show a sender its mistake, and keeps the reply short.
+			// One hint is enough to show a sender its mistake, and keeps the reply short.
 			return map[int]string{i: "time_ms: " + text}
 		}
 	}

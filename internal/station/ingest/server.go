@@ -37,11 +37,11 @@ type Station interface {
 	OfferWithProgress(now node.Now, readings []reading.Reading, progress func(waiting int), done func([]reading.Status))
 	// Shed is for a batch that the server has no room for, so that it is not mistaken for little traffic. It returns the statuses.
 	Shed(now node.Now, readings []reading.Reading) []reading.Status
-	// Refused is the same for about so many readings that the server has had no room to decode. They may lie like some others.
+	// Refused is like Shed, for about the given number of readings that the server had no room to decode. They are taken to lie in the same places as like.
 	Refused(now node.Now, readings int, like []reading.Reading)
 	// Invalid counts readings that could not be decoded, and so were never offered. Any goroutine may call it.
 	Invalid(readings int)
-	// MayDecode reports whether the station's cores have time for about so many readings of JSON. Any goroutine may call it.
+	// MayDecode reports whether the station's cores have time for about the given number of readings in JSON. Any goroutine may call it.
 	MayDecode(readings int) bool
 	// Decoded says by how many readings the number that MayDecode was given proved too high. Any goroutine may call it.
 	Decoded(fewer int)
@@ -74,7 +74,7 @@ type Server struct {
 	connections
 	reader
 
-	// Only the station's logic uses these.
+	// Only the station's state machine uses the following fields.
 	times       *schedule.Schedule
 	samples     samples
 	greatestAge reading.Second // of the readings that were acknowledged

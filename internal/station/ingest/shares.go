@@ -6,8 +6,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
-// shares divides something of which a station has only so much. A token with limits may hold no more than it leaves
-// free, so however many take all that they can, there is room for one that needs little. It is safe for concurrent use.
+// shares divides a limited resource of the station among tokens. A token with limits may hold no more than it leaves free, so however
+// many tokens take all that they can, there is room for a token that needs little. It is safe for concurrent use.
 type shares struct {
 	limit int
 
@@ -16,7 +16,7 @@ type shares struct {
 	held  map[*access.Principal]int
 }
 
-// take reports whether a token may have so much more, which it must then give back.
+// take reports whether a token may have amount more, which it must give back later.
 func (s *shares) take(p *access.Principal, amount int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -13,7 +13,7 @@ const (
 	// Rate limits count plaintext bytes, so the TLS records must not be many times larger than their plaintext.
 	maxOverheadRatio = 4
 	maxExcessBytes   = 256 << 10
-	// An MQTT ping is far smaller than its record, so one record in each read is not held to that.
+	// An MQTT ping is far smaller than its record, so one record in each read is exempt from the ratio.
 	recordOverhead = 32
 )
 

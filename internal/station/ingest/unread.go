@@ -8,7 +8,7 @@ import (
 // JSON that is refused undecoded has no known place. It is counted as shed where its token's last decoded readings lay.
 
 const (
-	// A token's sample has up to so many readings, and takes up to so many of each request.
+	// A token's sample has up to sampleSize readings, and takes up to sampledOfRequest from each request.
 	sampleSize, sampledOfRequest = 256, 64
 	// mostSampledTokens bounds the memory of the samples.
 	mostSampledTokens = 1024
@@ -43,7 +43,7 @@ func (all samples) add(p *access.Principal, readings []reading.Reading) {
 	}
 }
 
-// like returns up to so many readings of a token's sample. Successive calls go through all of it.
+// like returns up to most readings of a token's sample. Successive calls go through the whole sample.
 func (all samples) like(token access.Digest, most int) []reading.Reading {
 	s := all[token]
 	if s == nil || len(s.readings) == 0 {

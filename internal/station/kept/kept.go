@@ -26,9 +26,10 @@ const (
 	// Tagged readings have lots of their own, whose names end in 2 and not 1, and whose rows end with the tag u64.
 	plainRowSize, tagSize, sumSize = 32, 8, 8
 
-	// MaxReadings bounds those on the disk, and maxUnwritten those that wait for it.
+	// MaxReadings bounds the readings on the disk, and maxUnwritten the readings that wait to be written.
 	MaxReadings, maxUnwritten = 1 << 24, 1 << 20
-	// LotSize is the most that a lot has. It takes more for lotPeriod, so that a vehicle's id is not kept much longer for others' sake.
+	// LotSize is the most readings that a lot has. A lot takes new readings only for lotPeriod, so that
+	// a vehicle's id is not kept much longer for the sake of newer readings.
 	LotSize, lotPeriod = 1 << 12, 10 * time.Second
 )
 
@@ -64,8 +65,8 @@ func readRow(b []byte) Reading {
 type Lot struct {
 	number  uint64
 	size    int    // its readings
-	waiting int    // of those, the ones that are not done
-	written int    // and those that the disk has been given
+	waiting int    // how many of its readings are not done
+	written int    // how many of its readings the disk has been given
 	rows    []byte // while it can grow, or is not written
 	kind
 	fullAt time.Duration

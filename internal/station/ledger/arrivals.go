@@ -119,7 +119,7 @@ func ReadArrivals(b []byte) (a Arrivals, err error) {
 	return a, nil
 }
 
-// cutEntry splits off an entry that follows its length. That is nil if there is no whole one.
+// cutEntry splits off an entry that follows its length. The entry is nil if b does not begin with a whole entry.
 func cutEntry(b []byte) (entry, rest []byte) {
 	if len(b) < lengthSize || le.Uint32(b) < minEntrySize || uint64(le.Uint32(b)) > uint64(len(b)-lengthSize) {
 		return nil, nil

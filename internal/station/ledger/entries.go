@@ -226,7 +226,7 @@ type Reader struct {
 	}
 }
 
-// NewReader returns a reader of a log. Entries must have those of the earlier seconds of the same period too.
+// NewReader returns a reader of a log. entries must also be able to supply the earlier seconds of each period that is read.
 func (g *Group) NewReader(entries func(reading.Second) [][]byte) *Reader {
 	r := &Reader{group: g, entries: entries}
 	for i := range r.streams {

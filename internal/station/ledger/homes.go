@@ -59,7 +59,7 @@ func (c *homesCache) of(shards []city.ShardID) *homes {
 	return h
 }
 
-// Shards returns, in order, those of which the group is the home in the second.
+// Shards returns, in order, the shards of which the group is the home in the second.
 func (s *Second) Shards() []city.ShardID { return s.homes.shards }
 
 // IsHome reports whether the group is the home of a cell of the grid in the second.
@@ -68,7 +68,8 @@ func (s *Second) IsHome(cell grid.Cell) bool {
 	return s.homeSlotsIn(block)[place] != 0
 }
 
-// TakeShards logs that the group is the home of some more shards in the second. No other group may be. It leaves out those that it cannot take.
+// TakeShards logs that the group is the home of some more shards in the second. No other
+// group may be their home. It leaves out shards that it cannot take.
 func (s *Second) TakeShards(shards []city.ShardID, log Log) {
 	entry := []byte{shardsEntry}
 	for _, shard := range shards {
@@ -77,7 +78,7 @@ func (s *Second) TakeShards(shards []city.ShardID, log Log) {
 		}
 	}
 	if len(entry) > 1 && s.log(log, entry) {
-		_ = s.replayShards(entry[1:]) // They are checked.
+		_ = s.replayShards(entry[1:]) // The shards have just been checked.
 	}
 }
 

@@ -7,10 +7,10 @@
 // A reading is accepted if the group owns its slot in its second. So is a repeat, which is dropped when the frame is made:
 // nothing has to be looked up before the acknowledgement.
 //
-// A group's home cells are those of the shards that its epoch lists, and of any that it takes in the second (homes.go).
-// It owns their slots, but for those that it lends, and the slots that it takes from other homes (loans.go).
+// A group's home cells are the cells of the shards that its epoch lists, and of any shards that it takes in the second (homes.go).
+// It owns their slots, except the slots that it lends, and the slots that it takes from other homes (loans.go).
 //
-// With a late_s, a second also takes readings of earlier ones (delayed.go), and its entries are kept beyond the log, as its arrivals (arrivals.go).
+// With a late_s, a second also takes readings of earlier seconds (delayed.go), and its entries are kept beyond the log, as its arrivals (arrivals.go).
 package ledger
 
 import (
@@ -82,7 +82,7 @@ type Second struct {
 	arrivedHash hash.Hash
 
 	frame  []byte     // until the next change
-	digest epoch.Hash // of that, once it has been asked for
+	digest epoch.Hash // of frame, once it has been asked for
 
 	codedEntries [streams]int // that a Coder has made
 }
@@ -149,7 +149,7 @@ func (s *Second) Attend(log Log) bool {
 	return s.attended
 }
 
-// IsAttended reports whether some entries say that. No writer seals a second before they do on both disks.
+// IsAttended reports whether the entries include an attendedEntry. No writer seals a second before that entry is on both disks.
 func IsAttended(entries [][]byte) bool {
 	return slices.ContainsFunc(entries, func(entry []byte) bool { return len(entry) > 0 && entry[0] == attendedEntry })
 }
@@ -248,7 +248,7 @@ func (s *Second) Lookup(b packed.Batch) []reading.Status {
 // maxSpares is about two seconds' buffers.
 const maxSpares = 8
 
-// buffer returns so many bytes, of any content.
+// buffer returns size bytes, of any content.
 func (s *Second) buffer(size int) (b []byte) {
 	g := s.group
 	if i := slices.IndexFunc(g.spares, func(b []byte) bool { return size <= cap(b) && cap(b) <= 2*size }); i >= 0 {

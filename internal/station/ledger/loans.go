@@ -22,8 +22,8 @@ const loanRowSize = 16
 
 var le = binary.LittleEndian
 
-// AddLoans logs loans of home cells to other groups, and loans of other cells to this one. It leaves out the slots that
-// cannot be lent or are already taken, and reports whether it has logged any.
+// AddLoans logs loans of home cells to other groups, and loans of other groups' cells to this group. It leaves
+// out the slots that cannot be lent or are already taken, and reports whether it has logged any.
 func (s *Second) AddLoans(loans []frame.Transfer, log Log) bool {
 	trial := Second{At: s.At, group: s.group, homes: s.homes, loans: slices.Clone(s.loans), readings: s.readings}
 	entry := []byte{loansEntry}
@@ -106,7 +106,7 @@ func (s *Second) Lent() (lent []frame.Transfer) {
 	return lent
 }
 
-// Cells returns in order the home cells, and those in which the group has taken slots. The caller must not change them.
+// Cells returns, in order, the home cells and the cells in which the group has borrowed slots. The caller must not change them.
 func (s *Second) Cells() []grid.Cell {
 	cells := slices.Clip(s.homes.cells)
 	for _, loan := range s.loans {

@@ -16,7 +16,7 @@ import (
 // Delayed readings that were shed are logged as lots, in a second that stays open for a while. Its frame counts them against
 // their own seconds, unless a further entry forgives them.
 
-// A Lot is some shed readings of the second that is so much older than the one that has it.
+// A Lot is some shed delayed readings. They belong to the second that is Age seconds older than the second whose log has the lot.
 type Lot struct {
 	_        struct{} `cbor:",toarray"`
 	Age      uint16
@@ -42,7 +42,7 @@ func (s *Second) Forgive(numbers []uint32, log Log) bool {
 // LotCount returns the number that the next lot will have.
 func (s *Second) LotCount() int { return len(s.lots) }
 
-// Lots yields those that count, with their numbers.
+// Lots yields the lots that count, with their numbers.
 func (s *Second) Lots(yield func(uint32, *Lot) bool) {
 	for i := range s.lots {
 		if !s.lots[i].forgiven && !yield(uint32(i), &s.lots[i]) {

@@ -57,8 +57,8 @@ type Queue struct {
 	bytes   int
 
 	searching bool
-	passed    int           // so many of the oldest have been found to need no search, since the last Retry
-	resumeAt  time.Duration // no search starts before this
+	passed    int           // how many of the oldest lookups have been found to need no search, since the last Retry
+	resumeAt  time.Duration // no search starts before this time
 }
 
 type lookup struct {
@@ -82,7 +82,7 @@ func (q *Queue) Add(now node.Now, from acks.Origin, b packed.Batch) {
 	}
 }
 
-// Retry answers those that it can, and drops those that their routers have given up on.
+// Retry answers the lookups that it can, and drops lookups that their routers have given up on.
 func (q *Queue) Retry(now node.Now) {
 	q.passed = 0
 	q.waiting = slices.DeleteFunc(q.waiting, func(w *lookup) bool {

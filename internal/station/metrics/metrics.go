@@ -95,7 +95,7 @@ func (m *Metrics) Answered(statuses []reading.Status, delay time.Duration) {
 // Invalid counts readings that could not be decoded. Any goroutine may call it.
 func (m *Metrics) Invalid(readings int) { m.readings[reading.Invalid].Add(float64(readings)) }
 
-// Count adds a router's counts, the readings that the log had no room for, and those that were logged for other stations.
+// Count adds a router's counts, the readings that the log had no room for, and the readings that were logged for other stations.
 func (m *Metrics) Count(routed router.Counts, refused, replicated int) {
 	m.noRoom.Add(float64(routed.NoRoom))
 	m.notAdmitted.Add(float64(routed.NotAdmitted))

@@ -48,13 +48,13 @@ type feeder struct {
 	fedShards
 }
 
-// feeders are those that a Tracker watches.
+// feeders are the stations that a Tracker watches.
 type feeders struct {
 	all      []*feeder // in order of id
 	byName   map[string]*feeder
 	noted    map[city.StationID]reading.Second // the newest second that calls each silent
 	own      fedShards                         // by the writer's station
-	listedIn reading.Second                    // 0 if there is a new one
+	listedIn reading.Second                    // 0 if there is a new feeder
 }
 
 // watch returns nil for the group's own station, which is always watched, and for the writer's.

@@ -21,7 +21,7 @@ type Note struct {
 	Shed       uint32          `cbor:"5,keyasint,omitempty"` // readings
 	Refused    []frame.Refusal `cbor:"6,keyasint,omitempty"` // without their Saved
 	Feeders    frame.Feeders   `cbor:"7,keyasint,omitzero"`
-	ShedIn     []frame.Refusal `cbor:"8,keyasint,omitempty"` // those of Shed that are no fair sample of the group's
+	ShedIn     []frame.Refusal `cbor:"8,keyasint,omitempty"` // the part of Shed that is no fair sample of the group's readings
 }
 
 // Append adds the note's encoding to b.
@@ -59,7 +59,7 @@ func (notes Notes) Fill(f *frame.Frame) {
 	for i := range f.Shares {
 		share := &f.Shares[i]
 		saved += len(share.Speeds)
-		// A merger takes a cell's refusals with its share. So those of a cell whose slots have all just moved are left out.
+		// A merger takes a cell's refusals with the cell's share. So the refusals of a cell whose slots have all just moved are left out.
 		for ; len(refused) > 0 && refused[0].Cell <= share.Cell; refused = refused[1:] {
 			r := refused[0]
 			if r.Cell != share.Cell || !r.Valid() {

@@ -63,7 +63,7 @@ type Tracker struct {
 
 	leftSilent reading.Second // the last epoch's writer has called the seconds up to here silent
 
-	// These are yet to be handed over.
+	// The following notes are yet to be handed over.
 	notes    Notes
 	refusals Notes // of one second each
 	due      bool  // a round has begun since all were offered
@@ -91,8 +91,8 @@ func (t *Tracker) NoteRound(now node.Now, writing bool) {
 	t.watchFeeders(now)
 }
 
-// NoteShed is called when readings of a second were turned away for lack of room.
-// They count even if there is time to send them again, since their sender may drop them. The cells count those that are no fair sample.
+// NoteShed is called when readings of a second were turned away for lack of room. They count even if there is time to send
+// them again, since their sender may drop them. cells counts the shed readings that are no fair sample.
 func (t *Tracker) NoteShed(now node.Now, second reading.Second, readings uint32, cells []frame.Refusal) {
 	if second > t.Schedule.Second(now)+MaxAhead {
 		return

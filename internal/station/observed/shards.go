@@ -12,7 +12,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A station's silence puts in doubt only the shards that it feeds, however many its group has. So the writer of several notes which those are.
+// A station's silence puts in doubt only the shards that it feeds, however many shards its group has. So
+// the writer of a group with several shards notes which shards each station feeds.
 
 // fedShards are the shards that one station feeds.
 type fedShards struct {
@@ -113,7 +114,7 @@ func (t *Tracker) allFeeds(now node.Now) (feeds []frame.Feed) {
 	return feeds
 }
 
-// FeedersOf returns the stations that feed some shards, for the group that takes those over.
+// FeedersOf returns the stations that feed some shards, for the group that takes the shards over.
 func (t *Tracker) FeedersOf(shards []city.ShardID) (of frame.Feeders) {
 	for _, f := range t.feeders.all {
 		before := len(of.Feeds)

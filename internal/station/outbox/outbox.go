@@ -40,7 +40,7 @@ func (o *Outbox[M]) For(peer string) *M {
 	return m
 }
 
-// Take returns the messages but for those that may wait, and forgets them.
+// Take removes and returns the messages, except the messages that may wait.
 func (o *Outbox[M]) Take(mayWait func(peer string, m *M) bool) (due []Item[M]) {
 	o.Items = slices.DeleteFunc(o.Items, func(item Item[M]) bool {
 		waits := mayWait(item.To, item.Message)

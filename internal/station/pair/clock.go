@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A station goes by its own clock unless the median is further off than this.
+	// A station goes by its own clock unless the median is more than clockToleranceMS away.
 	clockToleranceMS = 100
 	// clockMemory is how long a silent peer's clock stays usable. A quartz clock drifts by milliseconds in that time.
 	clockMemory = 5 * time.Minute

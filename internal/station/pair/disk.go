@@ -15,11 +15,12 @@ import (
 )
 
 const (
-	// segmentPeriod is how long one file of the log is written. Entries stay on disk for up to about six of these after they are cut.
+	// segmentPeriod is how long one file of the log is written. Entries stay on disk for up to about six such periods after they are cut.
 	segmentPeriod = 5 * time.Second
-	// A sync waits for a round that is due within linger, the station's own or that of a writer that it backs, so as to serve both.
+	// A sync waits for a round that is due within linger, so as to serve both. The round may be the station's own, or the round of a writer that it backs.
 	linger = 20 * time.Millisecond
-	// The same for the closing commit. A writer may have nothing for that, and answers wait, so it is awaited only briefly, and of one that has lately made it.
+	// closingLinger is linger for the closing commit. A writer may have nothing for that commit, and answers wait
+	// meanwhile. So it is awaited only briefly, and only from a writer that has made one within closingMemory.
 	closingLinger, closingMemory = 10 * time.Millisecond, 5 * time.Second
 	// writeRetry is the pause after a write has failed.
 	writeRetry = 500 * time.Millisecond
@@ -146,7 +147,7 @@ func (m *Member) change() wal.Change {
 	for _, s := range unsure {
 		c.State = le.AppendUint64(c.State, uint64(s))
 	}
-	c.State = le.AppendUint64(c.State, uint64(^m.log.partialThrough)) // negative, unlike those
+	c.State = le.AppendUint64(c.State, uint64(^m.log.partialThrough)) // negative, unlike the unsure seconds before it
 	m.log.unsaved = wal.Change{CutThrough: c.CutThrough}
 	m.dirty, m.touched = false, false
 	return c
@@ -234,7 +235,7 @@ func (h *Host) roundWithin(from, to time.Duration) bool {
 	return false
 }
 
-// followClosing notes which members have a closing commit, and returns until when another may yet have one.
+// followClosing notes which members have a closing commit, and returns until when another member may yet have one.
 func (h *Host) followClosing(now time.Duration) (until time.Duration) {
 	for _, m := range h.members {
 		switch {

@@ -20,7 +20,7 @@ import (
 // Config is what a Host needs of its station. Open calls none of the functions, and does not use Env.
 type Config struct {
 	Station city.StationID
-	Run     uint64 // differs from that of every other process
+	Run     uint64 // differs from the run of every other process
 	Machine machine.ID
 	Folder  disk.Folder
 	Env     node.Env
@@ -28,8 +28,8 @@ type Config struct {
 	// Digest returns what a second would be sealed with, from m.Entries. It is false if they cannot be decoded, which leaves
 	// the epoch in doubt. It is called only for a close.
 	Digest func(m *Member, s reading.Second) (epoch.Hash, bool)
-	// MayBeSealed, if set, reports whether a second has the entry that its writer makes durable shortly before it seals it.
-	// An epoch can be resumed only with that.
+	// MayBeSealed, if set, reports whether a second has the entry that its writer makes durable
+	// shortly before it seals it. An epoch can be resumed only if it is set.
 	MayBeSealed func(entries [][]byte) bool
 	// HeartbeatNow, if set, is called when the coordinator is waiting for something that Status now has.
 	HeartbeatNow func()
@@ -40,10 +40,10 @@ type Config struct {
 
 	// Keep is for how many sealed seconds entries stay in memory, so that later ones can be compressed against them.
 	Keep int
-	// Needs, if set, returns the oldest second that one may be compressed against. Those before it then leave memory sooner.
+	// Needs, if set, returns the oldest second that a second may be compressed against. Earlier seconds then leave memory sooner.
 	Needs func(m *Member, s reading.Second) reading.Second
-	// Standalone must be set if entries are so compressed. It returns entries for an open second that lead to the same digest, need none
-	// up to Closed, and can be followed by further entries as the originals can. A member that lacks the sealed seconds is sent those.
+	// Standalone must be set if entries are compressed against earlier seconds. It returns entries for an open second that lead to the same digest, need no
+	// second up to Closed, and can be followed by further entries as the originals can. A member that lacks the sealed seconds is sent these entries.
 	Standalone func(m *Member, s reading.Second) [][]byte
 }
 
@@ -113,7 +113,7 @@ func (h *Host) Drop(id epoch.ID) {
 	}
 }
 
-// SetEpochs takes all of a group's rows, oldest first, and keeps them. The logs of epochs before those are dropped.
+// SetEpochs takes all of a group's rows, oldest first, and keeps them. The logs of epochs before the first row are dropped.
 func (h *Host) SetEpochs(now node.Now, group city.StationID, rows []epoch.Epoch) {
 	delete(h.pending, group)
 	for _, m := range h.members {
@@ -244,7 +244,7 @@ func (h *Host) peer(station city.StationID) *peer {
 	return h.peers[i]
 }
 
-// envelopeSize is that of the sender's run and times, which come before its messages.
+// envelopeSize is the size of the sender's run and times, which come before its messages.
 const envelopeSize = 8 + timesSize
 
 func (h *Host) send(to city.StationID, msg *message) {

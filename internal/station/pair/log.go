@@ -39,9 +39,9 @@ type log struct {
 	base  epoch.Link // the chain before the seals that are kept
 	seals []Seal
 
-	seconds   map[reading.Second]*second // those that have entries and are not cut
+	seconds   map[reading.Second]*second // the seconds that have entries and are not cut
 	keptBytes int64
-	// Seconds up to this one may lack entries, since their seals came from another log, or the disk was damaged.
+	// Seconds up to partialThrough may lack entries, since their seals came from another log, or the disk was damaged.
 	partialThrough reading.Second
 
 	unsaved wal.Change // what the disk has not been given
@@ -153,8 +153,8 @@ func (l *log) adopt(m *message) {
 	}
 }
 
-// replace makes this log equal to another member's. It keeps its own entries of the seconds that the other has sealed,
-// since the message lacks those, and they may be the last copy.
+// replace makes this log equal to another member's. It keeps its own entries of the seconds that the other
+// member has sealed, since the message lacks those entries, and they may be the last copy.
 func (l *log) replace(m *message) {
 	l.adopt(m)
 	l.partialThrough = l.head().Second

@@ -25,7 +25,7 @@ type Member struct {
 	row  epoch.Epoch // has only its ID until the station passes the row on
 	seat int
 	role epoch.Role
-	term term // the newest that it knows; its log may be of an older one
+	term term // the newest term that it knows; its log may be of an older term
 
 	log      log
 	final    reading.Second // the seals up to here can no longer change
@@ -90,8 +90,8 @@ func (m *Member) SealOf(s reading.Second) (Seal, bool) {
 	return m.log.seals[s-m.log.base.Second-1], true
 }
 
-// Entries returns a second's entries if they are in memory: those after Sealed, and of up to Config.Keep seconds before.
-// They must not be changed. A member has none for the seconds that were sealed while it was not in the pair.
+// Entries returns a second's entries if they are in memory, as they are for the seconds after Sealed, and for up to Config.Keep seconds
+// before. They must not be changed. A member has no entries for the seconds that were sealed while it was not in the pair.
 func (m *Member) Entries(s reading.Second) [][]byte {
 	if kept := m.log.seconds[s]; kept != nil {
 		return kept.entries
@@ -138,7 +138,7 @@ func (m *Member) Cut(through reading.Second) {
 		l.base, l.seals = base, l.seals[sealed-l.base.Second:]
 	}
 	if replaced := through > l.mark && (m.role == epoch.Spare || m.role == epoch.Stopped); through > m.final && !replaced {
-		through = m.final - reading.Second(m.host.Keep) // the later seconds may be compressed against these
+		through = m.final - reading.Second(m.host.Keep) // the later seconds may be compressed against the last Keep seconds
 	}
 	if through > l.unsaved.CutThrough {
 		l.discard(func(s reading.Second) bool { return s <= through })

@@ -21,8 +21,8 @@ func (m *Member) unsealed() reading.Second {
 	return newest + 1
 }
 
-// resume follows a row that says that the epoch has been resumed since the last. If this log is the one that was chosen,
-// it becomes the first of the new term, in any process: it must outrank those that were passed over.
+// resume follows a row that says that the epoch has been resumed since the last row. If this log was chosen, it becomes the
+// first log of the new term, whichever process has it: it must outrank the logs that were passed over.
 func (m *Member) resume(now node.Now, r *epoch.Resumption) {
 	m.setRole(epoch.Stopped)
 	isChosen := false

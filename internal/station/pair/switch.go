@@ -77,7 +77,7 @@ func (m *Member) Replaced() (station city.StationID, mayLive bool) {
 	return m.row.Members[m.term.spare()].Station, m.watch.leftForSilence
 }
 
-// wholeLog returns a message with the seals up to a second, and the entries of those after it.
+// wholeLog returns a message with the seals up to a second, and the entries of the later seconds.
 func (m *Member) wholeLog(k kind, sealed reading.Second) message {
 	msg := m.message(k)
 	m.log.describe(&msg)

@@ -70,7 +70,7 @@ func (x *Index) find(at reading.Second) *second {
 	return *cached
 }
 
-// Keys yields those of a checked batch, with their positions. The index may be used and changed meanwhile.
+// Keys yields the keys of a checked batch, with their positions. The index may be used and changed meanwhile.
 func (x *Index) Keys(b packed.Batch) iter.Seq2[int, Key] {
 	return func(yield func(int, Key) bool) {
 		var keys [warmedAtOnce]Key
@@ -148,7 +148,7 @@ func (x *Index) make(at reading.Second) *second {
 	return s
 }
 
-// Reserve makes room for so many more readings of a second.
+// Reserve makes room for more readings of a second.
 func (x *Index) Reserve(at reading.Second, readings int) {
 	if s := x.make(at); s != nil {
 		x.bytes += s.reserve(readings)
@@ -173,7 +173,7 @@ func (x *Index) Len(at reading.Second) (n int) {
 	return n
 }
 
-// DropPunctual frees the memory of a second's punctual readings, and reports whether it has. It leaves those of a second that is on disk.
+// DropPunctual frees the memory of a second's punctual readings, and reports whether they are gone. It leaves a second alone that is on disk.
 func (x *Index) DropPunctual(at reading.Second) bool {
 	s := x.find(at)
 	if s == nil || len(s.runs) > 0 || s.frozen.count > 0 {
@@ -191,7 +191,7 @@ func (x *Index) Bytes() int { return x.bytes }
 // Oldest returns the first second that has not been forgotten.
 func (x *Index) Oldest() reading.Second { return x.oldest }
 
-// Forget drops the seconds before one, and takes no more readings of them.
+// Forget drops the seconds before a given second, and takes no more readings of them.
 func (x *Index) Forget(before reading.Second) {
 	if before <= x.oldest {
 		return

@@ -36,7 +36,8 @@ type probe struct {
 // Empty reports whether the search needs no disk, and so need not be run.
 func (s *Search) Empty() bool { return len(s.probes) == 0 }
 
-// Seek adds a batch's readings to a search, which will lower their ages to those that the disk has. It leaves out those that the filters show to be new.
+// Seek adds a batch's readings to a search, which will lower each reading's age to the age that
+// the disk has for it. It leaves out readings that the filters show to be new.
 func (x *Index) Seek(search *Search, b packed.Batch, ages []Age) {
 	before := len(search.probes)
 	var key [1]Key

@@ -42,7 +42,7 @@ func (s *Seconds) Covers(from, through reading.Second) bool {
 	return i < len(s.runs) && s.runs[i].from <= from
 }
 
-// Missing yields those of them that it lacks, newest first. The set may change meanwhile.
+// Missing yields the seconds from from to through that the set lacks, newest first. The set may change meanwhile.
 func (s *Seconds) Missing(from, through reading.Second) iter.Seq[reading.Second] {
 	return func(yield func(reading.Second) bool) {
 		for at := through; at >= from; at-- {

@@ -19,11 +19,11 @@ const (
 	// A file is appended to until it has this size, or its newest second has moved on so far. It stays open, and is removed as a whole.
 	// With a long horizon it takes more seconds, so that there are about mostFiles.
 	fileBytes, fileSeconds, mostFiles = 1 << 30, 30, 32
-	// A file outlives its seconds by this many, since a search may be under way.
+	// A file outlives its seconds by searchedWithin seconds, since a search may be under way.
 	searchedWithin = 10
 	// spilledAtOnce is about the most bytes of tables that one write takes.
 	spilledAtOnce = 64 << 20
-	// A bucket is read as a whole. It has about so many rows, and then their checksum.
+	// A bucket is read as a whole. It has about bucketRows rows, and then their checksum.
 	bucketRows, sumSize = 128, 8
 )
 
@@ -86,7 +86,7 @@ type write struct {
 	err   error
 }
 
-// A part is a second's frozen table, and those of its runs that are merged with it.
+// A part is a second's frozen table, and the second's runs that are merged with it.
 type part struct {
 	second *second
 	chunks [][]row
@@ -140,7 +140,7 @@ type item struct {
 	weight int64
 }
 
-// items returns those above a weight, the heaviest first.
+// items returns the tables and filters whose weight is above a threshold, the heaviest first. The weight is bytes times age.
 func (x *Index) items(above int64, newest reading.Second) (items []item) {
 	for _, at := range slices.Sorted(maps.Keys(x.seconds)) {
 		s, age := x.seconds[at], int64(max(1, newest-at))

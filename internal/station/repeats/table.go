@@ -29,7 +29,7 @@ type table struct {
 	chunks [][]row // of chunkRows each, but for the last
 	count  int
 
-	// A slot is 0 if it is free. Its bits in numberMask are one more than the number of a row, and the others are those of the row's hash.
+	// A slot is 0 if it is free. Its bits in numberMask are one more than the number of a row, and its other bits come from the row's hash.
 	slots      []uint32
 	numberMask uint32
 }
@@ -108,7 +108,7 @@ func (t *table) addRoom() int {
 	return t.bytes() - before
 }
 
-// reserve leaves a quarter of the slots free with so many more rows. It returns the bytes that it has added.
+// reserve grows the table so that a quarter of the slots stay free after more further rows. It returns the bytes that it has added.
 func (t *table) reserve(more int) int {
 	if 4*(t.count+more) <= 3*len(t.slots) {
 		return 0

@@ -42,7 +42,7 @@ const (
 	Never = time.Duration(1 << 62)
 )
 
-// These are in milliseconds. With a grace shorter than fullGrace they shrink in proportion.
+// The following times are in milliseconds. With a grace shorter than fullGrace they shrink in proportion.
 const (
 	fullGrace = 500
 	// A round takes this long to cross the city, or less where adjacent stations would be more than twice maxStep apart.
@@ -80,7 +80,7 @@ func New(now node.Now, v *view.View, self city.StationID) *Schedule {
 	return s
 }
 
-// Pace has the next rounds fall with those of a station.
+// Pace makes the next rounds coincide with another station's rounds.
 func (s *Schedule) Pace(station city.StationID) { s.pacer = station }
 
 // FollowHomes must be called when the view's homes have changed.

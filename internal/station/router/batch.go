@@ -38,14 +38,14 @@ type batch struct {
 
 	id       uint64
 	contents packed.Batch   // once it is no longer being filled
-	neededBy reading.Second // it is sent before the seal of this
+	neededBy reading.Second // it is sent before the seal of this second
 	sentAt   time.Duration
 	ackDue   time.Duration
 	deadline time.Duration
 	use      highwater.Mark
 }
 
-// An origin is a request's number, and a reading's position in that.
+// An origin is a request's number, and a reading's position in the request.
 type origin struct{ request, position int32 }
 
 // newIDs returns a source of ids for batches. An ack needs the id, so only a station that was sent a batch may be able to tell it.

@@ -5,7 +5,7 @@ import "github.com/gridline/gridline/internal/model/reading"
 const (
 	// A demandDrop follows dropSeconds seconds, from the oldest live one on, and compares each with the dropBaseline seconds before it.
 	dropSeconds, dropBaseline = 4, 3
-	// A second counts as calmer than those before it if they had this many times its readings.
+	// A second counts as calmer than the seconds before it if one of them had leastDrop times its readings.
 	leastDrop = 1.3
 )
 

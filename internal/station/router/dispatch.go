@@ -36,7 +36,7 @@ type sendQueue struct {
 	lanes         []*lane
 	held          int           // readings
 	added         int           // readings since the last flush
-	lately        float64       // readings before that, of which each flush leaves a little less
+	lately        float64       // readings before the last flush, decayed a little at each flush
 	blocked       int           // bytes that were due, but found the queue to the leader full
 	usedAt        time.Duration // when its newest batch was begun
 	suppliesUntil time.Duration // it has had delayed batches so lately that its writer may put off an ack
@@ -44,7 +44,7 @@ type sendQueue struct {
 	refused       map[refusalKey]uint32        // of which the leader is yet to be told
 	shed          []shedTotal                  // of the seconds that may be open
 	shedLots      map[reading.Second][]shedLot // of delayed readings, of which it is yet to be told
-	shedDue       bool                         // they do not wait for a round: one is new or its second is closing, or the leader has changed
+	shedDue       bool                         // the counts do not wait for a round: a count is new or its second is closing, or the leader has changed
 	shedding      wire.Shedding                // what the leader has asked for
 	sheddingUntil time.Duration
 
@@ -82,7 +82,7 @@ func (r *Router) findQueue(group city.StationID) *sendQueue {
 	return r.queues[at]
 }
 
-// RecentWriters yields those of the groups for which there have lately been readings.
+// RecentWriters yields the writers of the groups for which there have lately been readings.
 func (r *Router) RecentWriters(now node.Now) iter.Seq[city.StationID] {
 	return func(yield func(city.StationID) bool) {
 		for _, q := range r.queues {
@@ -136,8 +136,8 @@ type Flush uint8
 const (
 	flushNone    Flush = iota
 	FlushRemote        // the groups that other stations lead
-	FlushLocal         // those that this station leads
-	flushCrowded       // those of a burst
+	FlushLocal         // the groups that this station leads
+	flushCrowded       // the groups that have had a burst
 )
 
 // Wake returns when Advance next has something to do.

@@ -18,7 +18,8 @@ const maxSpares = 8
 
 // A lane is the batches for one group in one block.
 type lane struct {
-	// The last to be added to: of an even second, of an odd one, and a delayed one. Any others that can take more are in Router.displaced.
+	// The batches that were last added to: for an even second, for an odd second, and for
+	// delayed readings. Any other batch that can take more is in Router.displaced.
 	filling [3]*batch
 	queue   *sendQueue
 	block   packed.Block
@@ -76,7 +77,8 @@ type located struct {
 	record packed.Record
 }
 
-// Each reading's way to its batch is one long chain of divisions and loads. In a loop of their own, the processor overlaps those of many.
+// Finding a reading's batch is one long chain of divisions and loads. In a loop that
+// does nothing else, the processor overlaps the chains of many readings.
 const locatedAtOnce = 64
 
 // locate locates the first of some readings, and returns how many.
@@ -122,13 +124,13 @@ func (r *Router) findLane(cell grid.Cell, block packed.Block, vehicle uint64, se
 	return r.laneOf(r.routes.owner(cell, vehicle, second), block)
 }
 
-// homeLanes remembers the lanes of the cells that have not lately moved. Those that are known to have been lent are kept apart.
+// homeLanes remembers the lanes of the cells that have not lately moved. Cells that are known to have been lent are kept apart.
 type homeLanes struct {
 	pages []*[pageCells]*lane
 	lent  map[grid.Cell]*lentCell
 }
 
-// A lentCell has all that a reading needs to find its lane, since the cells that are lent are those with the most readings.
+// A lentCell has all that a reading needs to find its lane, since the cells that are lent have the most readings.
 type lentCell struct {
 	transfers []ownership.Transfer // as in routes
 	home      *lane                // nil until it is found

@@ -58,8 +58,8 @@ func (r *Router) countRefused(now node.Now, cell grid.Cell, vehicle uint64, a re
 	q.refused[refusalKey{second, cell, a.Class()}]++
 }
 
-// sendRefusedCounts puts the counts in the leader's message. They are sent once, so those on their way to a leader that dies are lost.
-// Without a leader they are kept for as long as readings would be.
+// sendRefusedCounts puts the counts in the leader's message. They are sent once, so counts on their way to a
+// leader that dies are lost. Without a leader they are kept for as long as readings would be.
 func (r *Router) sendRefusedCounts(now node.Now, q *sendQueue, out *outbox.Outbox[wire.Forward]) {
 	if len(q.refused) == 0 {
 		return

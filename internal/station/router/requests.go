@@ -20,7 +20,7 @@ type request struct {
 	done     func([]reading.Status)
 }
 
-// requests numbers those that are not done, so that a batch needs no pointer for each reading.
+// requests numbers the requests that are not done, so that a batch needs no pointer for each reading.
 type requests struct {
 	all  []*request
 	free []int32

@@ -67,8 +67,8 @@ type Config struct {
 // Counts are numbers of readings.
 type Counts struct {
 	Received    int // from senders
-	NoRoom      int // of those, shed because the router was full
-	NotAdmitted int // of those, shed by admission control
+	NoRoom      int // of Received, shed because the router was full
+	NotAdmitted int // of Received, shed by admission control
 	Redirected  int // forwarded again, to another group
 	NotKept     int // called unknown, and then given up for lack of room or time
 
@@ -86,20 +86,20 @@ type Router struct {
 	requests  requests
 	routes    routes
 	queues    []*sendQueue    // in order of group
-	recent    [256]*sendQueue // of those, the last to be found under the low byte of its group
-	crowded   []*sendQueue    // and those that have gained burstShare readings since their last flush
+	recent    [256]*sendQueue // a cache of queues, by the low byte of the group
+	crowded   []*sendQueue    // the queues that have gained burstShare readings since their last flush
 	awaited   int             // the batches that have been sent, and wait for their acks
 	lastRound time.Duration   // for which batches have been forwarded
 	wake      time.Duration
 	overdueAt time.Duration // when an ack is next overdue
 
 	batches    map[uint64]*batch   // all that are not done
-	displaced  map[batchKey]*batch // those that can take more readings, but are not in their lanes' slots
+	displaced  map[batchKey]*batch // batches that can take more readings, but are not in their lanes' slots
 	ids        *rand.ChaCha8
 	held       int // readings
 	heldOf     [kinds]int
-	kept       map[uint64]*kept.Lot // by the hashes of the kept readings in memory; nil for those that a resend has saved
-	keptResent int                  // how many those are
+	kept       map[uint64]*kept.Lot // by the hash of each kept reading in memory; nil for a reading that a resend has saved
+	keptResent int                  // how many entries of kept are nil
 	newestKept reading.Second       // of all
 
 	lateKnownBefore reading.Second // a raise of late_s that the view lacks holds for no earlier second

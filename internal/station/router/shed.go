@@ -15,8 +15,8 @@ import (
 	"github.com/gridline/gridline/internal/station/outbox"
 )
 
-// Readings are shed by the router that receives them, and nowhere else. That is where they have cost least, and only there is it
-// certain that nothing was done with them. A leader that is short of capacity says so in its acks, and its routers shed for it.
+// Readings are shed by the router that receives them, and nowhere else. There they have cost least, and only there is it certain that
+// nothing was done with them. A leader that is short of capacity says so in its acks, and its routers shed for it.
 
 const (
 	// maxHeldOld bounds the readings that wait for a lookup, so that a backlog never fills a sender's stream.
@@ -29,10 +29,10 @@ const (
 	SheddingLease = 1500 * time.Millisecond
 	// A writer on crowded cores whose ack is this much overdue is too far behind to ask for anything.
 	stuckAfter = 750 * time.Millisecond
-	// Old readings that are shed are counted only if they are of so many last seconds, which a writer that is behind may still have open.
-	// A count takes a message to the group, so to shed a resend would otherwise cost as much as to forward it.
+	// Old readings that are shed are counted only if they belong to the last countedSeconds seconds, which a writer that is behind may still
+	// have open. A count takes a message to the group, so shedding a resend would otherwise cost as much as forwarding it.
 	countedSeconds = 3
-	// A group that has had less than this share of a router's last readings is taken to have none among those that were refused unread.
+	// A group that has had less than minRefusedShare of a router's last readings is taken to have no reading among the readings that were refused unread.
 	minRefusedShare = 1e-4
 )
 
@@ -102,8 +102,8 @@ func (r *Router) Shed(now node.Now, readings []reading.Reading) []reading.Status
 	return statuses
 }
 
-// Refused counts readings that were never decoded as shed in the present second. It places them like some that their sender has lately sent.
-// Without those it divides them among the groups as the last that it took were divided, or else gives them all to the station's own group.
+// Refused counts readings that were never decoded as shed in the present second. It places them where like, a sample that their sender has lately sent,
+// lies. Without a sample it divides them among the groups as the last readings were divided, or else gives them all to the station's own group.
 func (r *Router) Refused(now node.Now, own city.StationID, readings int, like []reading.Reading) {
 	for i := range like {
 		if r.View.City.Grid.Box.Contains(like[i].Position) {
@@ -131,7 +131,7 @@ func (r *Router) Refused(now node.Now, own city.StationID, readings int, like []
 // LiveFrom returns the start of the oldest second whose readings are not late, in Unix milliseconds.
 func (r *Router) LiveFrom(now node.Now) int64 { return (r.ages(now).delayed + 1).Millis() }
 
-// countShedAt counts so many readings like one by their cell, for the group that is thought to own its slot in a second.
+// countShedAt counts a number of shed readings in the cell of the reading in, for the group that is thought to own its slot in a second.
 func (r *Router) countShedAt(in *reading.Reading, second reading.Second, readings int) {
 	cell, _, _ := r.View.City.Grid.Locate(in.Position)
 	r.queueFor(r.routes.owner(cell, in.Vehicle, second)).countShed(second, readings).Add(cell, in.Attributes, uint32(readings))

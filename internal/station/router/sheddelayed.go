@@ -29,7 +29,7 @@ const (
 // A LotBudget keeps lots from filling the uplink whose shortage has made them. The zero value has been saved up.
 type LotBudget struct{ spentUntil time.Duration }
 
-// Take reports whether an uplink, of a width that is 0 if none is stated, has room for so many copies of a lot.
+// Take reports whether an uplink has room for the given number of copies of a lot. width is in bytes a second, and 0 if it is not stated.
 func (b *LotBudget) Take(now node.Now, width float64, lot *packed.ShedLot, copies int) bool {
 	if width == 0 {
 		return true
@@ -67,7 +67,8 @@ func (r *Router) countShedDelayed(ages ages, second reading.Second, block packed
 	lots[len(lots)-1].cells.Add(cell, record.Attributes, 1)
 }
 
-// sendShedLots puts some in the leader's message. They are sent once. Without a leader they are kept until their readings would be late.
+// sendShedLots puts some lots of shed delayed readings in the leader's message. They are
+// sent once. Without a leader they are kept until their readings would be late.
 func (r *Router) sendShedLots(now node.Now, q *sendQueue, out *outbox.Outbox[wire.Forward]) {
 	if len(q.shedLots) == 0 {
 		return

@@ -10,7 +10,7 @@ import (
 const (
 	// A shedSet remembers twice the station's intake of each second, within these bounds.
 	minShedPerSecond, maxShedPerSecond = 1 << 10, 1 << 18
-	// When it has shed more, it remembers nothing for so many seconds.
+	// When more has been shed, it remembers nothing for floodSeconds.
 	floodSeconds = 5
 )
 

@@ -17,8 +17,8 @@ import (
 
 // A Builder turns saved readings into a frame's columns. It keeps its memory from one second to the next.
 type Builder struct {
-	Shares  []frame.Share // memory for those that it returns, or that the caller has it fill
-	Cohorts bool          // each reading gets its vehicle's
+	Shares  []frame.Share // memory for the shares that it returns, or that the caller has it fill
+	Cohorts bool          // each reading gets its vehicle's cohort
 
 	columns frame.Share // of all blocks, end to end
 	extents []extent    // in order of cell
@@ -91,7 +91,7 @@ func (b *Builder) Delayed(r Readings, g *grid.Grid) []frame.Share {
 	return b.sharesOf(r, g, 0)
 }
 
-// Punctual is Fill without the shares of empty cells. Those that it returns have all slots.
+// Punctual is Fill without the shares of empty cells. The shares that it returns have all slots.
 func (b *Builder) Punctual(r Readings, g *grid.Grid, salt uint64) []frame.Share {
 	b.columns.Ages = b.columns.Ages[:0]
 	return b.sharesOf(r, g, salt)
@@ -243,7 +243,7 @@ func (b *sorter) sortByCell(to *frame.Share, cells *[packed.BlockCells]uint32) {
 	}
 }
 
-// prefixSums replaces each count by the sum of those before it, and a first sum.
+// prefixSums replaces each count by sum plus the counts before it.
 func prefixSums(counts []uint32, sum uint32) {
 	for i, count := range counts {
 		counts[i] = sum

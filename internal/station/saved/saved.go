@@ -23,7 +23,7 @@ type block struct {
 	hasTags       bool
 	sorted        []packed.Batch // the first batches, which have no repeats
 	batches       []batch        // the others
-	index         *recordSet     // of those, made at the first lookup
+	index         *recordSet     // of batches, made at the first lookup
 	searches      int            // of sorted batches, by lookups
 }
 
@@ -32,7 +32,7 @@ type batch struct {
 	statuses []reading.Status // nil if all were saved
 }
 
-// Add holds on to a batch, and returns how many of its readings count: those whose status is saved, or all if statuses is nil.
+// Add holds on to a batch, and returns how many of its readings count: the readings whose status is saved, or all if statuses is nil.
 func (r *Readings) Add(b packed.Batch, statuses []reading.Status) int {
 	count := b.Len()
 	for _, status := range statuses {
@@ -72,7 +72,7 @@ func (r *Readings) count(b packed.Batch, readings int) *block {
 	return to
 }
 
-// HasSorted reports whether a record is among those that need no hash table.
+// HasSorted reports whether a record is in one of the sorted batches, which need no hash table.
 func (r Readings) HasSorted(id packed.Block, record packed.Record) bool {
 	b := r.find(id)
 	return b != nil && b.hasSorted(record)
@@ -129,7 +129,7 @@ func (r Readings) In(id packed.Block, salt uint64) func(packed.Record) bool {
 	}
 }
 
-// A search of one sorted batch takes as long as it does to put so many readings in an index.
+// A search of one sorted batch takes as long as putting indexedPerSearch readings in an index.
 const indexedPerSearch = 16
 
 func (b *block) indexAll(salt uint64) {

@@ -20,7 +20,7 @@ type recordSet struct {
 // A table up to this size is kept nearly empty, so that looking for a reading which it lacks takes no unpredictable branch.
 const sparseTable = 4096
 
-// fill replaces the contents by those of a block's unsorted batches, and uses the same memory where it can.
+// fill replaces the set's contents by a block's unsorted batches, and uses the same memory where it can.
 func (set *recordSet) fill(s *block, salt uint64) {
 	count := s.count
 	for _, b := range s.sorted {
@@ -54,7 +54,8 @@ func (set *recordSet) drop(r packed.Record) {
 	}
 }
 
-// dropAll drops the readings of some batches. Those are usually far more than the set's, so a bit for each vehicle rules most out.
+// dropAll drops the readings of some batches from the set. The batches usually have far
+// more readings than the set, so a bit for each vehicle rules most out.
 func (set *recordSet) dropAll(batches []packed.Batch) {
 	if len(batches) == 0 {
 		return

@@ -41,7 +41,7 @@ type regularRouter struct {
 	name     string
 	second   reading.Second
 	readings int
-	before   int // how many seconds in a row it had sent enough, before that one
+	before   int // for how many seconds in a row it had sent enough, before second
 }
 
 // New returns a watch that expects no router yet.
@@ -86,8 +86,8 @@ func (w *Watch) NoteLost(peer string) {
 	w.routers = slices.DeleteFunc(w.routers, func(r regularRouter) bool { return r.name == peer })
 }
 
-// NoteNewSlots is called when the group's slots in a second are not those of the one before. A router may have had readings only for
-// those that are gone, and may learn of that only by a refusal. So none is expected in that second or the next.
+// NoteNewSlots is called when the group's slots in a second differ from the previous second's. A router may have had readings only for the
+// slots that are gone, and may learn of the change only by a refusal. So no router is expected in that second or the next.
 func (w *Watch) NoteNewSlots(second reading.Second) { w.excused = second + 1 }
 
 // missing returns a router that is expected to send readings of a second and has not, or "".

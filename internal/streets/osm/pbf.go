@@ -19,7 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 )
 
-// The PBF format is described at https://wiki.openstreetmap.org/wiki/PBF_Format. The numbers here are those of its messages' fields.
+// The PBF format is described at https://wiki.openstreetmap.org/wiki/PBF_Format. The numbers in this file are its messages' field numbers.
 
 const maxBlobBytes = 32 << 20
 

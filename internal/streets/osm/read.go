@@ -46,7 +46,7 @@ type visitor struct {
 // An Extract is the public roads of a file.
 type Extract struct {
 	api.Streets
-	Broken int // how many ways lack some of their nodes, as those do that were cut at the extract's edge
+	Broken int // how many ways lack some of their nodes, such as ways that were cut at the extract's edge
 }
 
 // Read reads an extract in PBF or XML form. With a box, it leaves out what is outside. Of several versions of a way, the last stands.

@@ -20,13 +20,13 @@ import (
 	"github.com/gridline/gridline/internal/history/store"
 )
 
-// In 0.9.0 each gateway kept alerts in two folders of its own, and copies of one in the store of history.
-// Any gateway may have some, so each puts its files in records, from which the owner of the alerts takes them.
+// In 0.9.0 each gateway kept alerts in two folders of its own, and copies of one folder's files in the store of history. Any
+// gateway may have such files, so each puts its files in records, from which the owner of the alerts takes them.
 
 const (
 	owedFolder    = "owed-alerts"    // episodes that had ended before their webhook came back; a file is a rule, a newline and packed JSON
 	unsavedFolder = "unsaved-alerts" // alerts that were posted without the coordinators
-	copiesFolder  = "_alerts"        // those again, without their rule, whose digest ends the file's name
+	copiesFolder  = "_alerts"        // copies of the unsaved alerts, without their rule, whose digest ends the file's name
 
 	// AlertLeftoversPrefix begins the key of a record that has AlertLeftovers.
 	AlertLeftoversPrefix = "rule-leftovers/"

@@ -23,7 +23,7 @@ const (
 // The names of alerts.
 const speedAlert, noDataAlert = "GridlineSpeed", "GridlineNoData"
 
-// IsAlertRecord reports whether a record is one of those, or has AlertLeftovers.
+// IsAlertRecord reports whether a key names one of 0.9.0's records of alerts, or a record with AlertLeftovers.
 func IsAlertRecord(key string) bool {
 	kind, _, _ := strings.Cut(key, "/")
 	return slices.Contains([]string{alertStatePrefix, alertReceiptsPrefix, retiredRulePrefix, AlertLeftoversPrefix}, kind+"/")
@@ -47,7 +47,8 @@ type AlertEpisode struct {
 type AlertMatch struct {
 	Query string
 	State json.RawMessage // nil if only Episodes are left
-	// Episodes are those that have ended and are owed, and then those that fire. Gateways could give one jam two.
+	// Episodes lists the episodes that have ended and are still to be notified, and then the
+	// episodes that are firing. Different gateways could give one jam two episodes.
 	Episodes []AlertEpisode
 }
 

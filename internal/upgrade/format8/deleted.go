@@ -101,7 +101,7 @@ func MigrateDefinitions(ctx context.Context, h *history.History, times schedule.
 	}, onlyDefined)
 }
 
-// A filter returns those of some definitions that are to be stored.
+// A filter returns which of some definitions are to be stored.
 type filter func(context.Context, *history.History, []history.Definition) ([]history.Definition, error)
 
 func withoutRemoved(ctx context.Context, h *history.History, all []history.Definition) ([]history.Definition, error) {

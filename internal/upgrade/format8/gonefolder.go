@@ -23,7 +23,7 @@ import (
 //
 // A move in which the senders all switched at once leaves at most one such row, straight after the copies, and gets no mask.
 
-// sharedManifest is that of a row of this cluster's readings, in a bin of which 0.9.0 knew that another had some.
+// sharedManifest marks a row of this cluster's readings, in a bin in which 0.9.0 knew that another cluster had readings too.
 const sharedManifest = "shared"
 
 // A source is what the name of a file in the OverlapFolder has of the other cluster's id.
@@ -40,7 +40,8 @@ type seenBin struct {
 	shared  bool
 }
 
-// sharedWithGone returns the bins that may lack readings of a cluster whose folder cannot be compared. Comparable has the days of those that can.
+// sharedWithGone returns the bins that may lack readings of a cluster whose folder cannot
+// be compared. comparable has the days of the clusters whose folders can.
 func sharedWithGone(ctx context.Context, h *history.History, comparable map[string][]reading.Second) (spans []view.SecondRange, _ error) {
 	hours, err := hoursOfGone(ctx, h, comparable)
 	if err != nil {

@@ -10,8 +10,8 @@ import (
 	"github.com/gridline/gridline/internal/model/past"
 )
 
-// OverlapFolder has a file of notes for each home and hour in which a cluster of 0.9.0 ran beside one whose archive it copied.
-// They name each cell and second in which only the other cluster had readings. The archive's own files call those empty.
+// OverlapFolder has a file of notes for each home and hour in which a cluster of 0.9.0 ran beside another cluster whose archive it copied.
+// They name each cell and second in which only the other cluster had readings. The archive's own files call such seconds empty.
 //
 // The files are read where they are. Moving their notes would mean rewriting the archive's files under their own names.
 const OverlapFolder = "_overlap"

@@ -90,7 +90,7 @@ func (cells byCell) addShare(s *frame.Share, age uint16) {
 	cells[s.Cell] = rows
 }
 
-// shares returns the same bytes in whichever order the readings were added. They have ages unless those are all 0.
+// shares returns the same bytes in whichever order the readings were added. The shares have ages unless all ages are 0.
 func (cells byCell) shares() (shares []frame.Share) {
 	for _, cell := range slices.Sorted(maps.Keys(cells)) {
 		s, rows := frame.Share{Cell: cell, Slots: reading.AllSlots}, cells[cell]

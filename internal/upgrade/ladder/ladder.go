@@ -93,7 +93,7 @@ func (g Group) Arrival(home Group, own, logged reading.Second) (arrival reading.
 	return min(due, home.End()), home.next != 0 || due <= home.last+1
 }
 
-// Delays returns those of the later graces.
+// Delays returns the delay of each later grace.
 func (g Group) Delays() (delays []reading.Second) {
 	for _, grace := range g.graces {
 		delays = append(delays, grace.Delay)

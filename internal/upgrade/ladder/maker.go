@@ -27,7 +27,7 @@ type Stores interface {
 	AddLater(now node.Now, laterFrame []byte)
 	// Sync calls done once all that was added is durable, or with the reason why it is not.
 	Sync(done func(node.Now, error))
-	// ReadSeconds calls use in the background, with those of some seconds of which the station has the first frame. Then it calls then.
+	// ReadSeconds calls use in the background, with the seconds of a range for which the station has the first frame. Afterwards it calls then.
 	ReadSeconds(group city.StationID, from, through reading.Second, use func(map[reading.Second]Second), then func(node.Now))
 }
 

@@ -31,7 +31,7 @@ type Proxy struct {
 	lastID  uint64
 }
 
-// NewProxy returns a proxy that passes its replies to deliver. Run differs from that of every earlier process.
+// NewProxy returns a proxy that passes its replies to deliver. run must differ from every earlier process's.
 func NewProxy(env node.Env, run uint64, deliver func(now node.Now, from string, m *wire.FetchReply)) *Proxy {
 	return &Proxy{Env: env, deliver: deliver, lastID: run << 32}
 }
@@ -168,7 +168,7 @@ func (p *Proxy) goOn(f *fetch, through reading.Second) {
 	p.reply(f)
 }
 
-// nextRequest asks for the first later frame that is missing and that a station may still have, and for those that follow it.
+// nextRequest asks for the first later frame that is missing and that a station may still have, and for the frames that follow it.
 func (p *Proxy) nextRequest(f *fetch) (peer string, m wire.FetchRequest, ok bool) {
 	for arrival := f.From; arrival <= f.To; arrival++ {
 		needed, _ := p.needed(f, arrival)
@@ -206,8 +206,8 @@ func (p *Proxy) holders(id city.StationID, preferred string) (names []string) {
 	return names
 }
 
-// needed returns the later frames that a second's frame is made of, as far as they are known: the home's, and those of the
-// borrowers that they name. It reports false if the second cannot be answered whichever of them come.
+// needed returns the later frames that a second's frame is made of, as far as they are known: the home's, and the frames of the
+// borrowers that the home's name. It reports false if the second cannot be answered, whichever of them come.
 func (p *Proxy) needed(f *fetch, arrival reading.Second) (frames []later, ok bool) {
 	g, isOld := Of(p.view, p.graces, f.Group)
 	_, hasFirst := f.first[arrival]

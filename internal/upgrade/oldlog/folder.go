@@ -85,7 +85,8 @@ func remove(folder disk.Folder, names ...string) (err error) {
 	return err
 }
 
-// readCopies returns those that are intact. It writes an operator's mark of a restored folder into them, since the station is about to remove that.
+// readCopies returns the copies of old logs that are intact. If an operator has marked the folder as
+// restored, it writes the mark into the copies, since the station is about to remove the mark's file.
 func readCopies(folder disk.Folder) (copies []*logCopy, _ error) {
 	names, err := folder.List()
 	if err != nil {
@@ -108,7 +109,7 @@ func readCopies(folder disk.Folder) (copies []*logCopy, _ error) {
 			copies = append(copies, c)
 		}
 	}
-	if len(copies) > 0 { // The process that wrote one may have died before it had synced the folder.
+	if len(copies) > 0 { // The process that wrote a copy may have died before it had synced the folder.
 		err = folder.Sync()
 	}
 	return copies, errors.Join(err, remove(folder, useless...))

@@ -56,7 +56,7 @@ func (l *ledger) frame(second reading.Second) []byte {
 	return f.Encode()
 }
 
-// declareEmpty makes a further frame for each sealed second in which the group has gained slots. Nobody saved anything in those.
+// declareEmpty makes a further frame for each sealed second in which the group has gained slots. Nobody saved anything in the gained slots.
 func (l *ledger) declareEmpty(gained []transfer) {
 	slices.SortStableFunc(gained, func(a, b transfer) int { return cmp.Compare(a.Cell, b.Cell) })
 	first := ownership.Forever
@@ -106,7 +106,7 @@ func (l *ledger) close(c closing) {
 
 // finish seals the seconds before the handover, once all the entries of a settled log are applied.
 //
-// Slots that it has lent stay lent until then, since the borrower's log may go further than this one. Those that it has borrowed
+// Slots that it has lent stay lent until then, since the borrower's log may go further than this one. Slots that it has borrowed
 // end with its last reading, since the home's first epoch may begin before this group's. Mergers count the difference as empty.
 func (l *ledger) finish(handover reading.Second) {
 	for cell := range l.transfers {

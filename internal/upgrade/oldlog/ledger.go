@@ -143,7 +143,7 @@ func (l *ledger) apply(kind byte, body []byte) error {
 		return withCBOR(l.noteShed, body)
 	case kindNote:
 		return withCBOR(func(n observed.Note) { l.notes = append(l.notes, n) }, body)
-	case kindSealIntent, kindExpected, kindLoss, kindFeeders: // These change no frame and no status.
+	case kindSealIntent, kindExpected, kindLoss, kindFeeders: // These kinds change no frame and no status.
 	default:
 		return fmt.Errorf("its kind, %d, is unknown", kind)
 	}

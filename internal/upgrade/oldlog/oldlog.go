@@ -48,7 +48,7 @@ type Logs struct {
 	dueAt     time.Duration
 }
 
-// A held copy is one that is on the disk.
+// A held is a copy of an old log that is on the station's disk.
 type held struct {
 	*logCopy
 	file []byte // while others may ask for it
@@ -224,7 +224,7 @@ func (l *Logs) Lookup(group city.StationID, b packed.Batch) (statuses []reading.
 	return statuses, loans
 }
 
-// Len is the number of copies that the station still keeps. It must not be called drained while it has any.
+// Len returns the number of copies that the station still keeps. The station must not be called drained while it has any.
 func (l *Logs) Len() int { return len(l.copies) }
 
 // Ready says what the station has yet to fetch, make or sync of a group's logs, or returns nil. It does not wait for a log to be settled.

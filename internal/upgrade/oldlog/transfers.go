@@ -239,7 +239,7 @@ type release struct {
 // An offer has numbered releases, which are adopted once each and in order.
 type offer struct {
 	From, To  party
-	Before    uint64 // how many came before these
+	Before    uint64 // how many releases came before these
 	Releases  []release
 	Transfers []release // Releases in format 1
 	Lease     reading.Second

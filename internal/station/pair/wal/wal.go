@@ -44,8 +44,8 @@ type Entry struct {
 // A Change is to one epoch's log. Its parts take effect in this order.
 type Change struct {
 	ID         epoch.ID
-	CutThrough reading.Second // the entries up to this second go; it is kept, as the state is
-	DropFrom   reading.Second // unless it is 0, so do those from this second on
+	CutThrough reading.Second // the entries up to this second go; the value is kept, as the state is
+	DropFrom   reading.Second // unless 0, the entries from this second on go too
 	Entries    []Entry        // are added to their seconds
 	State      []byte         // replaces the state. If it is empty, the whole log goes.
 }
@@ -135,7 +135,7 @@ func (l *Log) append(changes []Change, roll, all bool) (err error) {
 	return nil
 }
 
-// places numbers new entries within their seconds, after those that a log keeps.
+// places returns a function that numbers new entries within their seconds, after the entries that the log keeps.
 func places(k *index, dropFrom reading.Second) func(reading.Second) uint32 {
 	added := map[reading.Second]int{}
 	return func(s reading.Second) uint32 {
@@ -201,8 +201,8 @@ func (l *Log) eraseStale(s *segment) error {
 	return nil
 }
 
-// checkpoint returns every state, and how many of the oldest segments are needless once those are synced. An epoch that is
-// in doubt would hold on to its segments and all later ones, with other epochs' vehicle ids. So its entries are moved along.
+// checkpoint returns every log's state, and how many of the oldest segments are needless once those states are synced. An epoch that is in doubt would
+// hold on to its segments and all later segments, with other epochs' vehicle ids in them. So its entries are moved to a newer segment.
 func (l *Log) checkpoint(all bool) (changes []Change, needless int, err error) {
 	live := map[*segment]bool{}
 	for _, k := range l.logs {
