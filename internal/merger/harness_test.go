@@ -80,7 +80,7 @@ type options struct {
 func newHarness(t testing.TB, o options) *harness {
 	w := &harness{t: t, rand: rand.New(rand.NewPCG(o.seed, 1)), hosts: map[string]*host{}, gateways: map[string]*gatewayHost{}, jitter: 5 * time.Millisecond}
 	w.trace.Reset()
-	w.config = Config{HistoryBytes: o.history, Workers: 1 + int(o.seed%3)}
+	w.config = Config{HistoryBytes: o.history, Workers: 1 + int(o.seed%3), StayOpen: 1}
 	if o.configure != nil {
 		o.configure(w)
 	}

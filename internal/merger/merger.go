@@ -61,6 +61,8 @@ type Config struct {
 
 	// OpenRate is from how many delayed readings a second an area counts them while they are open. Tests lower it.
 	OpenRate int
+	// StayOpen is for how many seconds it goes on with that while few arrive. Tests lower it.
+	StayOpen reading.Second
 }
 
 func (c *Config) setDefaults() {

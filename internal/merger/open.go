@@ -21,6 +21,9 @@ import (
 const (
 	// openRate is from how many delayed readings a second an area is opened. It is closed below two thirds of that, where panes have cohorts.
 	openRate = pane.MostCohortedPerSecond * 3 / 2
+	// An area is closed only after so many such seconds. It cannot be opened again for two minutes, and to file a large one meanwhile takes
+	// many times as long. A stall, a supplier's outage or an overload must not lead to that (journal/staying-open.md).
+	stayOpen = 600
 	// A query that has had to be counted again is not opened again for so many seconds.
 	stayFiled = 600
 	// The store waits so many seconds for a query that is behind. After that, one whose window is long is counted again from the start.
@@ -39,6 +42,7 @@ type opening struct {
 	queries query.Roster
 	rates   *arrivals.Rates // the merger's
 	rate    int             // as openRate
+	stay    reading.Second  // as stayOpen
 	room    int             // bytes, for the store
 
 	reviewed reading.Second // no later second has been filed for a query that is built every second
@@ -53,7 +57,7 @@ func (m *Merger) newOpening(e *engine, builders build.Config) *opening {
 	})
 	rate := cmp.Or(m.config.OpenRate, openRate)
 	return &opening{
-		store: store, rates: &m.rates, rate: rate, room: m.memory.queries / 2,
+		store: store, rates: &m.rates, rate: rate, stay: cmp.Or(m.config.StayOpen, stayOpen), room: m.memory.queries / 2,
 		stepper: build.Stepper{Config: builders, Store: store, Sparse: rate * 2 / 3},
 		binner:  build.Binner{Config: builders, Env: m.env, Store: store, BinLength: reading.Second(m.view.City.HistoryBinS)},
 	}
@@ -130,7 +134,7 @@ func (e *engine) reviewOpen(now node.Now, second reading.Second) {
 			continue
 		case status.Finished:
 			o.queries.Remove(q)
-		case status.Sparse:
+		case status.SparseFor >= o.stay:
 			q.Close(max(o.reviewed, newest) + 1)
 		}
 		needs, needsOld = min(needs, status.Needs), min(needsOld, status.NeedsOld)

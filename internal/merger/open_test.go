@@ -173,6 +173,34 @@ func TestAQueryIsOpenOnlyWhileManyDelayedReadingsArrive(t *testing.T) {
 	w.checkHistory(true)
 }
 
+// An area that was closed could not be opened again for two minutes, and would file the backlog that follows the gap.
+func TestAQueryStaysOpenThroughAGapInItsDelayedReadings(t *testing.T) {
+	t.Parallel()
+	w := newBusyHarness(t, 140)
+	w.config.StayOpen = 0
+	w.kill("b")
+	w.outage("a", 1)
+	records := []*record{
+		w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 20, Refresh: 7}}),
+		w.addQuery(view.Query{Spec: view.Spec{Area: everywhere, Window: 130, Refresh: 7}}),
+	}
+	w.run(120) // No reading is older than the cluster.
+	for _, gap := range []float64{3, 30, 200, stayOpen + 20} {
+		w.noneLate = false
+		w.run(20)
+		w.noneLate = true
+		w.run(gap)
+		for _, r := range records {
+			if open := w.hosts["a"].merger.engines[0].queries.Find(r.Key).IsOpen(w.second()); open != (gap < stayOpen) {
+				t.Errorf("after a gap of %v s, open is %v for a window of %d s", gap, open, r.Window)
+			}
+		}
+	}
+	for _, r := range records {
+		w.wantComplete(r, 10, int(w.second()-origin)-2, prompt)
+	}
+}
+
 func TestAnHoursBacklogInAFewFramesCountsOnceAndDelaysNoAnswer(t *testing.T) {
 	t.Parallel()
 	const before = 1000 // seconds of the cluster, which is all that a backlog can have

@@ -239,7 +239,9 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 		if c.folders {
 			config.Folder = m.folder
 		}
-		config.OpenRate = []int{0, 1, 4}[run%3]
+		if run%3 > 0 {
+			config.OpenRate, config.StayOpen = []int{1, 4}[run%3-1], 1
+		}
 		return merger.New(env, config)
 	}
 	var err error

@@ -176,8 +176,8 @@ func (s *Stepper) takeEach(c *class, live bool) {
 	for _, q := range c.queries {
 		box := timebox.New(clock, began, maxShared, live)
 		entered := q.TakeStep(&c.Step, c.piles, counter, &box)
-		if live && c.Kind != query.Prepares && entered < uint64(s.Sparse) {
-			q.CheckSparse(s.Sparse)
+		if live && c.Kind != query.Prepares {
+			q.CheckSparse(entered, s.Sparse)
 		}
 		ended := clock.Now()
 		if live {

@@ -33,10 +33,11 @@ type open struct {
 	enteredTo reading.Second // no second from this one on has had readings added
 	extent    openExtent
 
-	blocked bool           // the store lacks what the next step needs
-	lost    bool           // it never will have it, or a step was given up: the query must be Reset
-	sparse  bool           // it would be better to file them
-	checkAt reading.Second // the cut-off from which on that may be looked into again
+	blocked bool // the store lacks what the next step needs
+	lost    bool // it never will have it, or a step was given up: the query must be Reset
+
+	// These are cut-offs. At the first many readings last arrived, at the second few did, and from the third on that may be looked into again.
+	busyAt, sparseAt, checkAt reading.Second
 
 	// The young readings that arrived before binned have been added to the bins, or need not be. So have the old ones before oldBinned, which is no later.
 	binned, oldBinned reading.Second
@@ -57,7 +58,7 @@ func (q *State) IsSimple() bool {
 // Open begins a range with a second, or as soon after it as the store can. No frame of that or a later second may have been filed for the query.
 func (q *State) Open(now node.Now, store *arrivals.Store, outline *pane.Outline, first reading.Second) {
 	first = store.Hold(now, outline.Patches, first)
-	q.open = &open{store: store, outline: outline, first: first, end: LastSecond, cutoff: first, binned: first, oldBinned: first}
+	q.open = &open{store: store, outline: outline, first: first, end: LastSecond, cutoff: first, binned: first, oldBinned: first, busyAt: store.Newest()}
 	q.open.oldest = first - q.openSeconds()
 }
 
@@ -85,15 +86,16 @@ func (o *open) isHeldFrom(s reading.Second) bool {
 
 // An OpenStatus is what the owner of the store must know of a query.
 type OpenStatus struct {
-	Finished, Lost, Sparse bool
-	Needs, NeedsOld        reading.Second // the first second of arrival that it still needs, and whose old readings it needs
+	Finished, Lost  bool
+	SparseFor       reading.Second // for how long few readings have arrived; 0 if many do
+	Needs, NeedsOld reading.Second // the first second of arrival that it still needs, and whose old readings it needs
 }
 
 // OpenStatus must be called only for a query that has been opened, and is not done.
 func (q *State) OpenStatus() OpenStatus {
 	o := q.open
 	q.skipUnbinned()
-	s := OpenStatus{Finished: o.finished(), Lost: o.lost, Sparse: o.sparse, Needs: LastSecond, NeedsOld: LastSecond}
+	s := OpenStatus{Finished: o.finished(), Lost: o.lost, SparseFor: max(0, o.sparseAt-o.busyAt), Needs: LastSecond, NeedsOld: LastSecond}
 	if o.oldBinned < o.end {
 		s.Needs, s.NeedsOld = o.oldBinned, o.oldBinned
 	}
@@ -335,10 +337,14 @@ func (q *State) hasOpen(s reading.Second) bool {
 	return o != nil && s >= o.oldest && s+pane.SettleAge >= o.first && s+1 < o.end
 }
 
-// CheckSparse is called after a step that has added few readings. Now and then it looks whether fewer than some arrive at all, of any age.
-func (q *State) CheckSparse(least int) {
+// CheckSparse is called after a step has added some readings. If those are fewer than least, it now and then looks whether so few arrive at all, of any age.
+func (q *State) CheckSparse(entered uint64, least int) {
 	const checkEvery = 10
 	o := q.open
+	if entered >= uint64(least) {
+		o.busyAt = o.cutoff
+		return
+	}
 	arrival := o.cutoff - 2
 	if o.cutoff < o.checkAt || !q.IsOpen(arrival) || !o.store.Has(arrival, q.Footprint) || !o.store.HasOld(arrival) {
 		return
@@ -347,5 +353,10 @@ func (q *State) CheckSparse(least int) {
 	for _, p := range q.Compiled.File(nil, o.store.Tiling, o.store.Old(arrival, arrival+1, o.outline.Patches)(), pane.ByBin(arrival, q.binLength)).All {
 		count += p.Count()
 	}
-	o.sparse, o.checkAt = count < uint64(least), o.cutoff+checkEvery
+	o.checkAt = o.cutoff + checkEvery
+	if count < uint64(least) {
+		o.sparseAt = o.cutoff
+	} else {
+		o.busyAt = o.cutoff
+	}
 }
