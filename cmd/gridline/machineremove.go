@@ -25,7 +25,7 @@ type machineRemoveCommand struct {
 }
 
 func (*machineRemoveCommand) Help() string {
-	return `It waits until the other machines have all that these had. Their nodes then stop, and so does "gridline machine", unless it ran only a coordinator. ` +
+	return `It waits until the other machines have all that these had. Their nodes then stop, and so does "gridline machine". ` +
 		"If this command is interrupted, the coordinators go on by themselves. " +
 		"After --lost or --replaced, resends stay unknown if a lost group had only borrowed their slots, or was lost in a hand-over."
 }

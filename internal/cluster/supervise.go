@@ -44,8 +44,9 @@ func (c *Cluster) Supervise(ctx context.Context, log *slog.Logger) {
 
 // awaitRemoval returns when ctx ends, or the machine's only node that is left is a coordinator that has been removed too.
 // Such a coordinator does not stop by itself, since it may have been started in order to be added again.
+// So where it is the only node, it must first have been healthy.
 func (c *Cluster) awaitRemoval(ctx context.Context) {
-	for {
+	for served := false; ; {
 		select {
 		case <-time.After(time.Second):
 		case <-ctx.Done():
@@ -53,10 +54,13 @@ func (c *Cluster) awaitRemoval(ctx context.Context) {
 		}
 		all := c.Nodes()
 		left := slices.DeleteFunc(slices.Clone(all), func(n Node) bool { return c.Superseded(n.Name) })
-		if len(left) == 1 && len(all) > 1 && left[0].Role == view.Coordinator {
-			if err := c.health(ctx, left[0]); err != nil && strings.Contains(err.Error(), quorum.Removed) {
-				return
-			}
+		if len(left) != 1 || left[0].Role != view.Coordinator {
+			continue
+		}
+		if err := c.health(ctx, left[0]); err == nil {
+			served = true
+		} else if (served || len(all) > 1) && strings.Contains(err.Error(), quorum.Removed) {
+			return
 		}
 	}
 }
