@@ -36,8 +36,9 @@ func (m *Merger) receiveBlocked(now node.Now, station string, b *wire.Blocked) {
 }
 
 // renewSubscriptions first sends orders to the stations that are to begin packing, so that even their first frames are small.
+// A station that has packed before would otherwise go by its old orders, and every query since would have to fetch that second.
 func (m *Merger) renewSubscriptions(now node.Now) {
-	for group, leader := range m.fetcher.Narrowed {
+	for group, leader := range m.fetcher.Packers {
 		for _, shard := range m.view.Groups[group].Homes() {
 			m.orders.Delivered(now, leader, []form.Part{{Home: shard}})
 		}

@@ -19,21 +19,31 @@ import (
 // These runs have a late_s, which an operator may raise on the way. Senders are late, and repeat themselves at other ages and stations.
 // Each ack states from which cut-off its reading counts, so answers are checked exactly.
 
+func (c *cluster) runWithLateReadings() {
+	raises := c.drawLate()
+	if c.seed%3 != 1 {
+		c.raiseLate(raises, 3*s)
+		c.runSeed()
+		return
+	}
+	c.After(10*s, func() { c.raiseLate(raises, 0) })
+	c.runScenario((*cluster).lendersInTurmoil)
+}
+
 func TestLateReadingsCountOnceThroughAnyFaults(t *testing.T) {
 	t.Parallel()
-	checkSomeSeeds(t, 2, 60, func(c *cluster) {
-		raises := c.drawLate()
-		if c.seed%3 != 1 {
-			c.raiseLate(raises, 3*s)
-			c.runSeed()
-			return
-		}
-		c.After(10*s, func() { c.raiseLate(raises, 0) })
-		c.runScenario((*cluster).lendersInTurmoil)
-	}, []string{
+	checkSomeSeeds(t, 2, 60, (*cluster).runWithLateReadings, []string{
 		"answers checked exactly", "acks: late", "delayed readings saved", "repeats at another age", "raises of late_s",
 		"delayed readings of slots that were lent", "delayed readings of seconds without an epoch",
 	})
+}
+
+// In this seed a group with packed frames returns to a station whose orders are a minute old.
+func TestAWriterThatReturnsPacksItsFirstFrameForThePresentQueries(t *testing.T) {
+	t.Parallel()
+	if c := simulateWith(1217, (*cluster).runWithLateReadings); c.violated != "" {
+		t.Error(c.violated)
+	}
 }
 
 func TestNoReadingIsLostWhileTheWholeClusterIsStoppedForAMinute(t *testing.T) {

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -29,7 +30,7 @@ const (
 type forms struct {
 	busyUntil time.Duration
 	positions bool     // see NeedPositions
-	narrowed  []*group // the groups that have left the plain form since Narrowed was called
+	narrowed  []*group // the groups that have left the plain form since Packers was called
 }
 
 // A step is a change to a smaller form, made because frames kept waiting.
@@ -136,8 +137,8 @@ func (f *Fetcher) formOf(g *group) wire.GroupSubscription {
 	return wire.GroupSubscription{Group: g.id, Form: d.Form, ErrorBudget: d.ErrorBudget}
 }
 
-// Narrowed yields each group that is about to leave the plain form, with its leader.
-func (f *Fetcher) Narrowed(yield func(city.StationID, string) bool) {
+// Packers yields each station that is about to begin packing a group's frames: the group leaves the plain form, or is handed over to it.
+func (f *Fetcher) Packers(yield func(city.StationID, string) bool) {
 	narrowed := f.forms.narrowed
 	f.forms.narrowed = nil
 	for _, g := range narrowed {
@@ -145,6 +146,31 @@ func (f *Fetcher) Narrowed(yield func(city.StationID, string) bool) {
 			return
 		}
 	}
+	var handed []*group
+	for _, g := range f.groups {
+		if f.nextWriter(g) != "" {
+			handed = append(handed, g)
+		}
+	}
+	slices.SortFunc(handed, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
+	for _, g := range handed {
+		if !yield(g.id, f.nextWriter(g)) {
+			return
+		}
+	}
+}
+
+// nextWriter returns the station that takes over a group with packed frames within two frames, if there is one.
+func (f *Fetcher) nextWriter(g *group) string {
+	if !g.narrow() || !g.subscribed {
+		return ""
+	}
+	for _, e := range f.view.Groups[g.id].Epochs {
+		if ahead := e.First - g.newest; 0 < ahead && ahead <= 2 && !e.Fenced && !e.Closed && e.Members[0].Station.Name() != g.leader {
+			return e.Members[0].Station.Name()
+		}
+	}
+	return ""
 }
 
 // Load returns what the live frames take of the link, and the forms that the merger has chosen by itself.
