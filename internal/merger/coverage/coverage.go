@@ -25,10 +25,10 @@ type Coverage struct {
 	second    reading.Second
 	homes     ownership.Homes
 	byGroup   map[city.GroupID][]int // the shards of which each group may be the home, by index; nil until it is needed
-	disowned  map[disowning]bool
-	pending   []*pendingHome   // by the home's index in the territory; nil when nothing of that home is missing
-	open      int              // how many of pending are not nil
-	transfers []frame.Transfer // in order of cell
+	disowned  map[disowning]bool     // true where the group has no epoch
+	pending   []*pendingHome         // by the home's index in the territory; nil when nothing of that home is missing
+	open      int                    // how many of pending are not nil
+	transfers []frame.Transfer       // in order of cell
 
 	hasDelayed []uint64     // a bit for each cell whose delayed readings have been taken; nil until there is any
 	unobserved []unobserved // by the home's index; nil until there is any

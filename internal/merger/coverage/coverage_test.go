@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/area"
 )
@@ -61,5 +62,28 @@ func TestATransferChangesWhichGroupIsMissingButBothAreAsked(t *testing.T) {
 	}
 	if a.Awaits(func(id city.StationID) bool { return id != 7 }) {
 		t.Error("a group other than the transfer's destination is awaited")
+	}
+}
+
+func TestAnOutageDuringAMoveIsEmptyOnlyIfNoLaterMoveCanReachIt(t *testing.T) {
+	const from, to = 5, 7
+	moving := func() *Coverage {
+		a, _ := oneCell(t)
+		a.Follow(ownership.Homes{5: {Group: from, Moves: []ownership.Move{{From: from, To: to}}}})
+		return a
+	}
+	for _, order := range [][2]city.GroupID{{from, to}, {to, from}} {
+		a := moving()
+		if empty := a.Frameless(order[0]); len(empty.Shares) > 0 {
+			t.Errorf("the second is empty on the word of group %d alone", order[0])
+		}
+		if empty := a.Frameless(order[1]); len(empty.Shares) != 1 {
+			t.Errorf("neither home has an epoch, but group %d's word gives %v", order[1], empty.Shares)
+		}
+	}
+	a := moving()
+	a.Frameless(from)
+	if empty := a.Homeless(&frame.Frame{Group: to}); len(empty.Shares) > 0 {
+		t.Error("the second is empty, though the new home may have passed the shard on")
 	}
 }

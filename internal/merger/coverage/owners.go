@@ -65,7 +65,10 @@ type disowning struct {
 }
 
 // disown notes such a word about a shard that is moving, and reports whether the second is now known to have no home for it.
-func (c *Coverage) disown(group city.GroupID, home int) (homeless bool) {
+//
+// The new home's frame may lack the shard because of a later move, which a stale view does not show. But no later move
+// reaches a second for which the view says that the new home has no epoch.
+func (c *Coverage) disown(group city.GroupID, home int, noEpoch bool) (homeless bool) {
 	candidates := c.candidates(home)
 	if !candidates.Moving {
 		return false
@@ -73,15 +76,17 @@ func (c *Coverage) disown(group city.GroupID, home int) (homeless bool) {
 	if c.disowned == nil {
 		c.disowned = map[disowning]bool{}
 	}
-	c.disowned[disowning{group, home}] = true
-	return candidates.Bounded && c.disowned[disowning{candidates.Likely, home}] && c.disowned[disowning{candidates.Other, home}]
+	c.disowned[disowning{group, home}] = noEpoch
+	_, byLikely := c.disowned[disowning{candidates.Likely, home}]
+	newHasNoEpoch, byNew := c.disowned[disowning{candidates.Other, home}]
+	return byLikely && byNew && (candidates.Bounded || newHasNoEpoch)
 }
 
 // Frameless returns a frame of empty shares, for what is missing from a group whose second was closed without a frame.
 func (c *Coverage) Frameless(group city.GroupID) frame.Frame {
 	var empty []city.ShardID
 	for _, home := range c.shardsAt(group) {
-		if c.candidates(home).IsOnly(group) || c.disown(group, home) {
+		if c.candidates(home).IsOnly(group) || c.disown(group, home, true) {
 			empty = append(empty, c.territory.homes[home])
 		}
 	}
@@ -92,7 +97,7 @@ func (c *Coverage) Frameless(group city.GroupID) frame.Frame {
 func (c *Coverage) Homeless(f *frame.Frame) frame.Frame {
 	var empty []city.ShardID
 	for _, home := range c.shardsAt(f.Group) {
-		if shard := c.territory.homes[home]; !f.StandsIn && !f.IsHomeOf(shard) && c.disown(f.Group, home) {
+		if shard := c.territory.homes[home]; !f.StandsIn && !f.IsHomeOf(shard) && c.disown(f.Group, home, false) {
 			empty = append(empty, shard)
 		}
 	}

@@ -71,7 +71,7 @@ func (hs Homes) Of(shard city.ShardID) Home {
 // A view that is stale lacks the newest moves, and then names a group whose frames do not have the shard.
 // It is never wrong about a second for which that group has no epoch, since a later move begins after all the epochs that the view shows.
 type Candidates struct {
-	Likely, Other city.GroupID // alike if there is one
+	Likely, Other city.GroupID // alike if there is one; during a move, Other is the new home
 	// Moving says that the second may have no home. A candidate's frame then need not have the shard.
 	Moving bool
 	// Bounded says that the second is known to have no home if no candidate is: no later move can reach it.
