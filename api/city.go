@@ -22,7 +22,7 @@ type City struct {
 
 	ArchiveDays     int    `json:"archive_days,omitempty" doc:"For how long readings are archived. Absent if they are not."`
 	ArchiveMinCount uint64 `json:"archive_min_count,omitempty" doc:"The least min_count of all but administrators."`
-	ArchivedMS      int64  `json:"archived_ms,omitempty" doc:"The readings that were due before this time are in the archive's files."`
+	ArchivedMS      int64  `json:"archived_ms,omitempty" doc:"The readings that arrived before this time are in the archive's files."`
 }
 
 // A TimeZone is the zone of a city's clocks.

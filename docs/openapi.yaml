@@ -1069,7 +1069,7 @@ components:
             - integer
             - "null"
         archived_ms:
-          description: The readings that were due before this time are in the archive's files.
+          description: The readings that arrived before this time are in the archive's files.
           format: int64
           type:
             - integer
@@ -7815,7 +7815,7 @@ paths:
       summary: List the deleted queries whose history is kept
   /v1/history/import:
     post:
-      description: The reply is 204 if all were taken. A bin that the cluster records itself is not, and a reply of 200 lists those. Each bin replaces any earlier import of it. Each request makes a file for each day, and a day that has 500 files of one token replies 429 until it has been compacted.
+      description: The reply is 204 if all were taken. A bin that the cluster records itself is not, and a reply of 200 lists those. Each bin replaces any earlier import of it. A query on a network takes no bins in this way. Each request makes a file for each day, and a day that has 500 files of one token replies 429 until it has been compacted.
       operationId: import-history
       requestBody:
         content:

@@ -55,7 +55,7 @@ type lateRaiseCommand struct {
 func (*lateRaiseCommand) Help() string {
 	return `This raises the city's late_s, to at most 6h. It cannot be lowered again, and a shorter one changes nothing.
 A late reading counts in the next answer. Answers come no later than before, unless their query waits.
-If a group is down, the command says "not yet", and the other groups use the new value meanwhile.
+If a group is down, the command says "not yet", and the other groups use the new value meanwhile. "gridline graces add" and "init --graces" set late_s to their largest value.
 
   gridline late raise 10m`
 }

@@ -31,7 +31,7 @@ func (h *historyHandlers) registerImports(rs *routes) {
 		route: "POST /v1/history/import", right: Manage, id: "import-history", summary: "Add bins that were made from old readings",
 		refusals: ofQueries, maxBody: maxHistoryBytes, unchecked: true, replies: noContent(),
 		details: "The reply is 204 if all were taken. A bin that the cluster records itself is not, and a reply of 200 lists those. " +
-			"Each bin replaces any earlier import of it. Each request makes a file for each day, and a day that has 500 files of one token replies 429 until it has been compacted.",
+			"Each bin replaces any earlier import of it. A query on a network takes no bins in this way. Each request makes a file for each day, and a day that has 500 files of one token replies 429 until it has been compacted.",
 	}, h.importHistory)
 
 	const ofCommand = "It serves the command \"gridline history import\", and may change with that."
