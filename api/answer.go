@@ -16,7 +16,7 @@ const (
 // SuspendedReason is the reason given for an incomplete step of history whose bins were given up while its query was suspended.
 const SuspendedReason = "suspended"
 
-// RelabelledReason is that of the last gap of a query that has stopped matching a stream's selector.
+// RelabelledReason is the reason in the last gap of a query that has stopped matching a stream's selector.
 const RelabelledReason = "the labels of the query no longer match, and these answers were not made yet or are no longer kept"
 
 // An Answer is about one window of one query, [StartMS, EndMS), or is a gap of one or more windows.

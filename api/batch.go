@@ -17,7 +17,7 @@ type BatchQuery struct {
 	FirstGeneration uint64 `json:"first_generation,omitempty" doc:"If another query has the id now, the reply is 409."`
 }
 
-// A BatchBin is one bin of each query. One without rows is only a guess that the roads were empty, so it replaces nothing unless the batch says so.
+// A BatchBin is one bin of each query. A bin without rows is only a guess that the roads were empty, so it replaces nothing unless the batch says so.
 type BatchBin struct {
 	StartMS     int64 `json:"start_ms"`
 	NoRows      bool  `json:"no_rows,omitempty"`
@@ -84,7 +84,7 @@ type Manifest struct {
 	Parts   []Part `json:"parts,omitempty"`
 }
 
-// An ImportedHour is one for which the archive's files are to be made from the parts that were imported for it.
+// An ImportedHour is an hour for which the archive's files are to be made from the parts that were imported for it.
 type ImportedHour struct {
 	StartMS int64 `json:"start_ms" minimum:"0" maximum:"7258118400000" doc:"Any time of the hour."`
 }

@@ -97,7 +97,7 @@ type NodeStatus struct {
 	Drained       bool   `json:"drained,omitempty"` // it has no work left, and can be stopped and forgotten
 	Banned        bool   `json:"banned,omitempty"`
 	InTouch       bool   `json:"in_touch,omitempty"`    // of a gateway: it hears the mergers that it needs
-	InTouchMS     int64  `json:"in_touch_ms,omitempty"` // and for how long it has, without a break
+	InTouchMS     int64  `json:"in_touch_ms,omitempty"` // for how long it has been in touch without a break
 	Repair        string `json:"repair,omitempty"`      // of a node that is down or failing, or a coordinator without a leader: what is being done about it
 
 	History string `json:"history,omitempty"` // what is wrong with the store of history, or with the archive

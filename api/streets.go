@@ -16,7 +16,7 @@ type Street struct {
 	Properties StreetProperties `json:"properties"`
 }
 
-// A StreetLine is a street's centre line. That of a one-way street runs as its traffic does.
+// A StreetLine is a street's centre line. A one-way street's line runs in the direction of its traffic.
 type StreetLine struct {
 	Type        string       `json:"type" enum:"LineString"`
 	Coordinates [][2]float64 `json:"coordinates" nullable:"false"`

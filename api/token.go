@@ -20,7 +20,7 @@ type Grant struct {
 // Expired reports whether the grant has ended by some time.
 func (g Grant) Expired(nowMS int64) bool { return g.ExpiresMS != 0 && g.ExpiresMS <= nowMS }
 
-// Limits keep one token from making others late. One that is left out, or 0, gets the default.
+// Limits keep one token from making others late. A limit that is left out, or 0, gets the default.
 type Limits struct {
 	_ struct{} `nullable:"true"`
 

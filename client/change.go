@@ -25,8 +25,8 @@ func (c *Client) revision(ctx context.Context, timeout time.Duration, path strin
 
 type asOfKey struct{}
 
-// AsOf returns a context for changes that were decided on at a revision. One whose subject has changed since is a Problem with status 409.
-// Otherwise a change is meant for the revision at which it is called.
+// AsOf returns a context for changes that were decided on at a revision. A change whose subject has changed since that
+// revision is a Problem with status 409. Otherwise a change is meant for the revision at which it is called.
 func AsOf(ctx context.Context, revision int64) context.Context {
 	return context.WithValue(ctx, asOfKey{}, revision)
 }

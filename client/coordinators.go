@@ -8,8 +8,8 @@ import (
 	"github.com/gridline/gridline/api"
 )
 
-// ChangeCoordinators adds, moves and removes coordinators, and returns all that there then are. It waits until the change is made, or ctx ends.
-// One that is added gets its vote when it runs.
+// ChangeCoordinators adds, moves and removes coordinators, and returns the resulting list. It waits
+// until the change is made, or ctx ends. An added coordinator gets its vote when it runs.
 func (c *Client) ChangeCoordinators(ctx context.Context, change api.CoordinatorChange) ([]api.Coordinator, error) {
 	for {
 		err := c.call(ctx, http.MethodPatch, "/v1/coordinators", change, nil)

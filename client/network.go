@@ -17,7 +17,7 @@ func (c *Client) PutNetwork(ctx context.Context, name string, m api.NetworkMap) 
 	return n, err
 }
 
-// Network returns one network. One that does not exist is a Problem with status 404.
+// Network returns one network. A network that does not exist is a Problem with status 404.
 func (c *Client) Network(ctx context.Context, name string) (n api.Network, err error) {
 	err = c.call(ctx, http.MethodGet, "/v1/networks/"+segment(name), nil, &n)
 	return n, err

@@ -8,14 +8,14 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 )
 
-// places says which route each position has. It never changes, so readings are divided without the sender's lock.
+// places maps each position to the route on which its readings are sent. It never changes, so readings are divided without the sender's lock.
 type places struct {
 	city    *city.City
 	routeOf []int32  // by a shard's index, the index of its route
 	routes  []*route // the first is the sender's own
 }
 
-// cityOf returns the same city as before if it can, since that remembers each cell's shard.
+// cityOf returns the city that a list of writers describes. It reuses the previous city if that is the same, since a city caches each cell's shard.
 func (p *places) cityOf(w api.Writers) (*city.City, error) {
 	file := city.File{BBox: w.BBox[:], CellM: w.CellM}
 	for _, s := range w.Stations {
@@ -43,13 +43,14 @@ type share struct {
 
 var scratchPool = sync.Pool{New: func() any { return new([]int32) }}
 
-// divide makes attempts of some of a submission's readings. Each has only live ones or only others, for one route. The live ones come first.
+// divide makes attempts from some of a submission's readings. Each attempt is for one route, and
+// has either only live readings or only backlog. The live attempts come first.
 func (s *Sender) divide(sub *submission, indexes []int32, liveFrom int64) (shares []share) {
 	p := s.places.Load()
 	if p == nil {
 		p = &places{routes: []*route{s.own}}
 	}
-	// This is a counting sort. A reading's bucket is its route's index, after all routes again unless it is live.
+	// This is a counting sort. A live reading's bucket is its route's index, and any other reading's is that index plus the number of routes.
 	routes := int32(len(p.routes))
 	scratch := scratchPool.Get().(*[]int32)
 	defer scratchPool.Put(scratch)

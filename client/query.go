@@ -132,7 +132,7 @@ func (c *Client) DeleteListed(ctx context.Context, queries []api.Registered) (al
 	return all, nil
 }
 
-// DeleteQuery ends a query. One that does not exist is a Problem with status 404.
+// DeleteQuery ends a query. A query that does not exist is a Problem with status 404.
 func (c *Client) DeleteQuery(ctx context.Context, id string) error {
 	return c.change(ctx, http.MethodDelete, "/v1/queries/"+segment(id), nil, nil)
 }

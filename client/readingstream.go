@@ -93,6 +93,7 @@ type Stream struct {
 	longestGap    time.Duration
 }
 
+// A pendingBatch is a batch, or a ping, that has been sent on a stream and awaits its ack.
 type pendingBatch struct {
 	size    int
 	sent    time.Time

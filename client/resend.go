@@ -20,7 +20,8 @@ const (
 	pollInterval = 50 * time.Millisecond
 	// The interval is at least pollCosts times what the last look took, since an outage can leave a million attempts.
 	pollCosts = 10
-	// A hedge is a copy that is sent to a second station while the first is silent. One of at most smallHedge readings may use the budget's free allowance.
+	// A hedge is a copy that is sent to a second station while the first is silent. A hedge
+	// of at most smallHedge readings may use the budget's free allowance.
 	smallHedge = 256
 	// After mostSilences periods of silence a station is left, even if the budget allows no hedge.
 	mostSilences = 3

@@ -93,9 +93,9 @@ func isStationURL(station string) bool {
 	return err == nil && u.Host != "" && (u.Scheme == "http" || u.Scheme == "https")
 }
 
-// Send returns a status for each of any number of readings. Shed means that the cluster had no room for a reading until it
-// was too late, and it is not counted. None is Unknown unless there is an error: ctx or GiveUpAfter has ended, the sender is closed, or the stations
-// have refused the token. The statuses hold even then, with Shed for a reading that no station was sent.
+// Send returns a status for each of any number of readings. Shed means that the cluster had no room for a reading until it was too late,
+// and it is not counted. No status is Unknown unless there is an error: ctx or GiveUpAfter has ended, the sender is closed, or the
+// stations have refused the token. The statuses hold even then, with Shed for a reading that no station was sent.
 func (s *Sender) Send(ctx context.Context, readings []Reading) ([]ReadingStatus, error) {
 	result := make(chan []ReadingStatus, 1)
 	sub := s.submit(readings, false, func(statuses []ReadingStatus) { result <- statuses })

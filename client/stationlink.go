@@ -90,8 +90,8 @@ func (r *route) pick(now time.Time, notAt *stationLink) *stationLink {
 	return cmp.Or(working, avoided, last)
 }
 
-// pickFor is pick for an attempt. One that keeps failing tries the scout too, since stations that save other readings are not avoided.
-// While a writer's route has no station that is connected, it borrows the sender's own.
+// pickFor is pick for an attempt. An attempt that keeps failing tries the scout too, since stations that save other readings are not
+// avoided. While a writer's route has no station that is connected, it borrows the stations of the sender's own route.
 func (r *route) pickFor(now time.Time, a *attempt) *stationLink {
 	if a.tries >= mostAvoided {
 		if l := r.pickScout(now, a.notAt); l != nil {

@@ -20,7 +20,7 @@ type Thinner struct {
 	thinner track.Thinner
 }
 
-// NewThinner returns one for an interval, such as that of [Unequal].
+// NewThinner returns a Thinner for an interval, such as the interval that [Unequal] reports.
 func NewThinner(every time.Duration) *Thinner { return &Thinner{thinner: track.Thinner{Every: every}} }
 
 // Keep returns the readings to send. It takes each vehicle's in order of time, and does not change them.

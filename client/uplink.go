@@ -8,7 +8,7 @@ import (
 const (
 	// uplinkQueue is how much longer than on an idle path a backlog may make a ping take.
 	uplinkQueue = 100 * time.Millisecond
-	// A station reads a busy stream only once in each commit_ms, which is so much less than SendOptions.Silence.
+	// A station reads a busy stream only once in each commit_ms, which is silenceMargin less than SendOptions.Silence.
 	silenceMargin = 150 * time.Millisecond
 	// longestCommit is the most that commit_ms can be.
 	longestCommit = time.Second
@@ -37,7 +37,7 @@ type uplink struct {
 // A tally counts readings.
 type tally struct{ live, old int }
 
-// uplinkOf returns a link's uplink. One that is new begins with what the sender has last learnt, so a change of station costs no slow start.
+// uplinkOf returns a link's uplink. A new uplink begins with what the sender has last learnt, so a change of station costs no slow start.
 func (r *route) uplinkOf(link *stationLink) *uplink {
 	link.uplink.limit = cmp.Or(link.uplink.limit, r.uplinkLimit, firstOnTheWay)
 	return link.uplink
@@ -109,7 +109,8 @@ func (r *route) pingIfDue(link *stationLink) {
 	})
 }
 
-// noteLive takes how long a live batch waited for its ack, with so many live readings on the way. A backlog may have as many.
+// noteLive takes how long a live batch waited for its ack, with ahead live readings in
+// flight. If the ack was prompt, the backlog may have as many in flight.
 func (r *route) noteLive(u *uplink, ahead int, took time.Duration) {
 	if ahead > u.limit && took <= r.allowance(u) {
 		u.limit, r.uplinkLimit = ahead, ahead

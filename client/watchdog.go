@@ -11,8 +11,8 @@ const maxExcuses = 20
 
 // A watchdog gives up on a gateway that keeps one connection waiting.
 //
-// It looks twice before it does, so a stall of this process is not taken for the gateway's silence. And it waits longer for a gateway
-// that is heard on other connections. Otherwise thousands of subscriptions would leave a busy gateway together, and swamp the next.
+// It checks twice before it gives up, so a stall of this process is not taken for the gateway's silence. And it waits longer for a gateway that is
+// heard on other connections. Otherwise thousands of subscriptions would leave a busy gateway together, and swamp the next gateway.
 type watchdog struct {
 	heard  *atomic.Uint64 // how often the client has heard from the gateway
 	giveUp func()
@@ -22,7 +22,7 @@ type watchdog struct {
 	waiting bool
 	half    time.Duration // of the limit
 	looks   int
-	seen    uint64 // of heard, at the last look
+	seen    uint64 // the value of heard at the last look
 }
 
 // start allows a pause, and then silence up to a limit.

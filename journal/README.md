@@ -67,6 +67,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Deleting the Raft core](one-core.md) | What went, what had to stay, and the line counts. The tag `last-raft` has both cores. |
 | [Opening later graces](opening-later-graces.md) | An old delayed reading arrives at its due second or at the upgrade, so stored cut-offs stay true. |
 | [Upgrading from Raft](upgrading-from-raft.md) | Old logs are closed beside the epochs, on the evidence of all their voters. Old frames stay as they are, in no chain. |
+| [Where the code for old data lies](old-data.md) | In `internal/upgrade`, and one `olddata.go` in each package that needs it. A single interface would have joined four unrelated ones. |
 | [A review of the pair](pair-review.md) | Read against its invariants, and attacked where the model does not reach. Eight faults, none in the modelled protocol. |
 | [The writer's station](the-writer.md) | Only the writer reads the entries. Anyone else who uses a log rebuilds the second, and compares it with the seal. |
 | [Lost disks](lost-disks.md) | The coordinators record how far each log has come, and a group that has less gets a new epoch. |

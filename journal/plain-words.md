@@ -125,3 +125,56 @@ and package `packed`, which is not about packed frames.
 
 The glossary had grown to 34 entries, and is back at 25. Four were folded into related entries, four moved to the tour, and *face* is left to package `form`.
 Eight test names in the guarantees had not followed the renaming.
+
+## Third reading: conditions, spans and pronouns
+
+**Problem.** A review of 0.9.0 read 15 files at random, and had to guess at seven. It named three causes: changes of state in the headers of `if` and `switch`,
+metaphors and ten types called `span`, and sentences that had been shortened by turning nouns into pronouns. "Those" came 3.9 times in 1,000 words of comments, against 0.6 in Thanos.
+
+### Conditions
+
+A throwaway program parsed each file and moved the header's statement to the line before, as text, so that comments stayed where they were.
+After an `else` it nested the `if`, or dropped the `else` if every earlier branch left. No case had a label.
+
+| moved | product | tests and lab |
+|---|---|---|
+| assignments, other than to an error | 589 | 204 |
+| calls and sends that are made for their effect | 145 | 551 |
+
+We had counted only assignments, and found the calls later, while reading a file for its comments. After the first pass, 16,664 of the program's 16,667 functions compiled to the same size as before.
+We expected to mend many of the text anchors by which tests plant bugs, and none had moved. `cmd/conditions_test.go` refuses both kinds. The cost is about 1,500 lines.
+
+### Names
+
+| old | new |
+|---|---|
+| hearsay | unverified digests |
+| ebb | drop in demand, `demandDrop` |
+| heir | continued query, in a restore; inherited query, in a merger's budget |
+| `view.Span`, `grid.Span`, `flags.Span`, `httpapi.Span`, `chain.Span`, `arrivals.Span` | `SecondRange`, `CellRange`, `Duration`, `LocalHours`, `Section`, `Collector` |
+| `span` in history, kafka, area, framestore, repeats and sim | `timeRange`, `offsetRange`, `edgeRange`, `mismatch`, `secondRun`, `millisRange` |
+
+*Courier* had gone with the alerts' old sender. Two types keep the name: `api.Span` is in the released Go client and the OpenAPI document, and `pending.Span` is the merger's own word.
+Fields such as `Masks.Spans` keep theirs, since rows are coded by name. Users see one change: `flags.Span` also gave the help its placeholder, which now says `DURATION`.
+
+### Comments
+
+| option | |
+|---|---|
+| Rewrite the worst files whole | Tried on 12 files. It reads best, but riddles were spread thinly: the worst file scored 12.7 and the mean was 5.0, so 200 files would have mended a sixth of a random draw. |
+| **Find the worst comments in all files, and rewrite each beside its declaration** | Chosen. |
+| A lint against pronouns | A third pass, with looser patterns, found mostly sound sentences. A lint would be noise. |
+
+The score counts, for each 100 words, "those" and "these" without a noun (3 points), a bare "that" or "this" (2), "so many" (2), a bare "one" or "other" (1.5), and "it" or "they" (0.6).
+About 1,900 of the product's comments were rewritten, and 72 structs got their first. A comparison of tokens showed that no code changed.
+
+| in the product's Go | before | after |
+|---|---|---|
+| score | 5.0 | 3.3 |
+| files that score over 8 | 19 | 1 |
+| "those" in 1,000 words | 4.2 | 1.0 |
+| words | 267,000 | 272,000 |
+
+The score guided the work, so it flatters the result. Only another reading by a stranger can say whether the aim of two files in 15 is met.
+The writer's own draw of 15, part of the way through, still found comments worth rewriting in 13. Most were not pronouns, but words that another file of the package defines, such as a log's *mark* or history's *term*.
+So CONTRIBUTING.md defines ten more, and the packages with the most such words explain them at the top. One comment had become false: a router does keep something on disk.

@@ -122,7 +122,7 @@ func (c *queryAskCommand) placesOf(ctx context.Context, apiClient *client.Client
 		return []api.Registered{{Query: api.Query{Area: q.Area}}}, nil
 	}
 	queries, err := apiClient.Queries(ctx)
-	// Only a standing query's list describes segments. One with other classes may give other limits.
+	// Only a standing query's list describes segments. A query with other classes may give other limits.
 	i := slices.IndexFunc(queries, func(on api.Registered) bool { return on.Network == q.Network })
 	if err != nil || i < 0 && !c.Geometry {
 		return nil, err

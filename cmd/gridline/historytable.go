@@ -86,7 +86,7 @@ func (t *historyTable) setPlace(p tablePlace) {
 	}
 }
 
-// shareName returns that of the column of the share above a speed. Segments with different limits share one.
+// shareName returns the name of the column for the share above a speed. Segments with different limits share one column.
 func (t *historyTable) shareName(a *api.Answer, mps float64) string {
 	if a.Segment != "" && len(a.Above) == 1 && !t.ownThresholds && mps == t.places[placeID(a.Query, a.Segment)].limitMPS {
 		return "above_limit"

@@ -167,7 +167,8 @@ func (f graceFlag) graceMS(ctx context.Context, apiClient *client.Client) (int, 
 	return first + int(wait), nil
 }
 
-// lateAdvice says how a source's late readings could be saved, in a city that takes readings for so long. It is empty if no raise would help.
+// lateAdvice says how a source's late readings could be saved, in a city that takes readings
+// up to longest after their second. It is empty if no raise would help.
 func lateAdvice(l schedule.Lateness, longest time.Duration) string {
 	late, ok := l.FittingLate(longest)
 	if !ok {

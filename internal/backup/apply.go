@@ -26,6 +26,7 @@ func (p *Plan) Apply(ctx context.Context, apiClient *client.Client) (refused []s
 	return a.refusals(), err
 }
 
+// An applier carries out a Plan against a cluster, and records each step's outcome.
 type applier struct {
 	*Plan
 	client *client.Client

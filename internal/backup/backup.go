@@ -198,8 +198,8 @@ type Options struct {
 	MovedMS   int64 // as in api.Continuation
 }
 
-// Restore takes over the history, sets the bans, raises late_s, registers the queries and then the rules, which become the caller's, and gives the queries their bins.
-// One that is refused does not stop the others; any other failure does.
+// Restore takes over the history, sets the bans, raises late_s, registers the queries and then the rules, which become the
+// caller's, and gives the queries their bins. A refused query or rule does not stop the others; any other failure does.
 func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Options) (r Result, err error) {
 	a := restorer{Backup: b, Options: o, client: apiClient, result: &r}
 	err = a.takeOver(ctx)

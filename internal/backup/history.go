@@ -66,6 +66,7 @@ type Continued struct {
 	Notes   []string            `json:"notes,omitempty"` // on what it has not
 }
 
+// A restorer restores one Backup into a cluster.
 type restorer struct {
 	*Backup
 	Options

@@ -218,8 +218,8 @@ func (p *Plan) add(s Step, prune bool) {
 	}
 }
 
-// normalize puts each query as a gateway would show it, so that a default which is spelt out is no difference.
-// One that the cluster has just so is not checked, for it may be from before a check was made.
+// normalize puts each query in the form in which a gateway would show it, so that a default which is spelt out is no difference. A
+// query that the cluster already has in exactly that form is not checked, since it may be older than a check.
 func (p *Plan) normalize(c *city.City) {
 	ids := slices.Collect(maps.Keys(p.wanted.Queries))
 	mistakes := make([]error, len(ids))

@@ -63,8 +63,8 @@ func spawn(n Node, env []string, enter func(name string) error) (*child, error) 
 			err = enter(n.Name)
 		}
 		if n.Station == nil {
-			// One of these serves many stations, so it must not get only one station's share of busy cores. This takes a
-			// privilege, and is left out without it. The child inherits the priority of this thread.
+			// A merger, gateway or coordinator serves many stations, so it must not get only one station's share of busy cores.
+			// This takes a privilege, and is left out without it. The child inherits the priority of this thread.
 			_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, centralNice)
 		}
 		if err == nil {

@@ -16,9 +16,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// The store never goes back while at most one coordinator's disk is bad. If it has all the same, the nodes may be acting on changes that it
-// lacks, and nothing that it decides from then on can be trusted. A node shows that by a revision which the store lacks, from its memory or its disk.
-// One merger or gateway is believed. A station may have been stolen, so it takes most of those. Until then, each counts as absent.
+// The store never goes back while at most one coordinator's disk is bad. If it has gone back all the same, the nodes may be acting
+// on changes that the store lacks, and nothing that the leader decides from then on can be trusted. A node shows a rollback by
+// reporting, from its memory or its disk, a revision that the store lacks. One merger or gateway is believed. A station may have
+// been stolen, so it takes a majority of the stations. Until then, each such station counts as absent.
 //
 // The leader then commits the alarm, and no leader serves again. A leader that has merely been deposed fails to commit it.
 
@@ -44,7 +45,8 @@ func (a *alarm) raised() bool {
 	return a.reason != ""
 }
 
-// knowsBetter takes a heartbeat from a node of this cluster, and reports whether the store lacks what that has seen. It must then be sent nothing.
+// knowsBetter takes a heartbeat from a node of this cluster, and reports whether the store
+// lacks a revision that the node has seen. The node must then be sent nothing.
 func (l *leader) knowsBetter(now node.Now, m *nodes.Member, h *wire.Heartbeat) bool {
 	a, lacks := &l.alarm, l.state.Lacks(h.Seen.Revision, h.Seen.Author) || l.state.Lacks(h.Revision, 0)
 	switch {
@@ -62,7 +64,8 @@ func (l *leader) knowsBetter(now node.Now, m *nodes.Member, h *wire.Heartbeat) b
 	return lacks
 }
 
-// noteDissent names a station in the log only once the term has outlasted its call. An honest one knows more than a deposed leader does.
+// noteDissent names a station in the log only once the term has outlasted the station's
+// call, since an honest station knows more than a deposed leader does.
 func (l *leader) noteDissent(now node.Now, station string) {
 	d, known := l.alarm.stations[station]
 	if !known {
@@ -77,8 +80,9 @@ func (l *leader) noteDissent(now node.Now, station string) {
 
 func isWitness(m *nodes.Member) bool { return m.Role == view.Merger || m.Role == view.Gateway }
 
-// awaitsWitnesses reports whether the leader must commit nothing yet. If the store lists an earlier process in its name, that may be an old copy,
-// and new revisions would take the numbers of lost ones: they would hide the loss from the next leader, and put nodes ahead of the right store.
+// awaitsWitnesses reports whether the leader must commit nothing until it has heard the mergers and gateways. If the store lists
+// an earlier process under the leader's name, the store may be an old copy. New revisions would then take the numbers of lost
+// revisions, which would hide the loss from the next leader, and put nodes ahead of the right store.
 func (l *leader) awaitsWitnesses(now node.Now) bool {
 	return now.Mono-l.registry.Started < limits.NodeTimeout && l.state.View.Nodes[l.config.Self.Name].Run != l.config.Self.Run &&
 		l.state.Bootstrapped() && slices.ContainsFunc(l.registry.Central, func(m *nodes.Member) bool { return isWitness(m) && m.Listed && !l.alarm.heard[m.Name] })

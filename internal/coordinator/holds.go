@@ -89,7 +89,7 @@ type keyCheckpoint struct {
 // recorded returns how far history is written for all homes and for most, and the reports that name the rest.
 //
 // A merger that was cut off has found nothing missing of the queries that it has not heard of. So a report counts in full only if it covers
-// the newest key. New queries may keep coming, so one that covers the last checkpoint counts up to that.
+// the newest key. New queries may keep coming, so a report that covers the last checkpoint's key counts up to the checkpoint's second.
 func (lm *layoutManager) recorded(lastKey uint64) (all, most reading.Second, reports []wire.Written) {
 	covered := func(p *wire.Written, second reading.Second) reading.Second {
 		switch hold := lm.View.Cluster.Recorded; {

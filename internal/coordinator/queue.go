@@ -51,7 +51,7 @@ func (q *writeQueue) add(request *control.Request, reply func(*control.Reply)) {
 	q.waitingBytes += c.bytes
 }
 
-// takeBatch serves as many waiting requests as fit in one commit, and holds back their results. One without a result is postponed.
+// takeBatch serves as many waiting requests as fit in one commit, and holds back their results. A request without a result is postponed.
 func (q *writeQueue) takeBatch(serve func(*control.Request) *control.Reply) {
 	for size := 0; len(q.waiting) > 0 && size < batchBytes && len(q.committing) < batchCalls; {
 		c := q.waiting[0]

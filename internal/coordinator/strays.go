@@ -11,8 +11,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// Nodes and gateways' calls that cannot reach the leader keep trying the other coordinators, which turn them away and tell the leader.
-// That is how it can tell a cut from an outage, although some nodes still reach it.
+// Nodes and gateways' calls that cannot reach the leader keep trying the other coordinators, which turn them away and tell the
+// leader. From those reports the leader can tell a partition from an outage, although some nodes still reach it.
 
 // strayFor is how long such a report counts. It outlasts a try at a leader that does not answer.
 const strayFor = 2*limits.CoordinatorTimeout + time.Second

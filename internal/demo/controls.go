@@ -27,6 +27,7 @@ type Nodes interface {
 	Restart(name string) error
 }
 
+// controls serves the demo's buttons, which start a surge and switch stations off and on.
 type controls struct {
 	town    Town
 	stadium *load.Stadium

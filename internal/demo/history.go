@@ -63,6 +63,7 @@ func (t Town) MakeUpHistory(ctx context.Context, apiClient *client.Client, hasBi
 	return p.streets(ctx, apiClient, current, current.Add(bin))
 }
 
+// past makes up the demo town's traffic for the time before the demo started.
 type past struct {
 	Town
 	random            *rand.Rand

@@ -9,9 +9,9 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// A query leaves a stream when it is deleted, or when its labels stop matching. Its windows that had ended by then, and that the subscriber
-// has not had, are a last gap. A subscriber that is there reads that from the query's ring. One that resumes later reads it from the query's
-// remains, which the gateway makes from the coordinators' records (remains.go).
+// A query leaves a stream when it is deleted, or when its labels stop matching. Its windows that had ended by then, and that the
+// subscriber has not had, form a final gap. A connected subscriber reads that gap from the query's ring. A subscriber that resumes
+// later reads it from the query's remains, which the gateway makes from the coordinators' records (remains.go).
 
 // An ending says which was the last window of a ring that has been dropped.
 type ending struct {

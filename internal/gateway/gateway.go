@@ -250,7 +250,7 @@ func (g *Gateway) Healthy(now node.Now) error {
 // SetClusterTime gives the cluster's time to a gateway that has not learnt it from any merger.
 func (g *Gateway) SetClusterTime(now node.Now, millis int64) { g.clock.Hint(now, millis) }
 
-// SetPassedTime gives such a gateway a time that may be long past. It gives gaps by that, but is not ready.
+// SetPassedTime gives a gateway that lacks the time a time that may be long past. The gateway gives gaps by that time, but is not ready.
 func (g *Gateway) SetPassedTime(now node.Now, millis int64) { g.clock.Passed(now, millis) }
 
 // Millis is a time that the cluster's clock has passed.

@@ -72,7 +72,7 @@ func newWindowRing(q Query, times schedule.Schedule, capacity int) *windowRing {
 	return r
 }
 
-// newBareRing returns one with no room for answers.
+// newBareRing returns a ring with no room for answers.
 func newBareRing(q Query) *windowRing {
 	r := &windowRing{Query: q, oldest: q.FirstEnd, firstUnsettled: q.FirstEnd}
 	r.key, r.created, r.firstEnd, r.refresh, r.delay = q.Key, q.Created, q.FirstEnd, reading.Second(q.Refresh), q.Delay
@@ -290,7 +290,7 @@ func (r *windowRing) skipSettled() {
 	}
 }
 
-// wakeCursors queues the cursors that have something to read. Whoever settles or drops windows must see to that.
+// wakeCursors queues the cursors that have something to read. Whoever settles or drops windows must call it.
 func (r *windowRing) wakeCursors() {
 	for _, c := range r.cursors {
 		if c.wake() {

@@ -154,7 +154,7 @@ func (s *schedule) hopsOf(p *pattern) (hops []hop) {
 	return hops
 }
 
-// addStretches gives a hop's route a stretch for each leg of it. The route has so many other ways between the same stops.
+// addStretches gives a hop's route a stretch for each leg of it. others is how many other ways the route has between the same stops.
 func (s *schedule) addStretches(h hop, others int) {
 	route, from, to := s.routes[h.route], s.stops[h.from].name, s.stops[h.to].name
 	legs := h.line.Legs(corridorWidth / 2)

@@ -112,7 +112,7 @@ func RowsOfBin(c *city.City) int { return 1 + (int(c.Schedule.Late())+c.HistoryB
 // MostSpeeds returns about how many speeds a bin can have, whatever its readings.
 func MostSpeeds(epsilon float64) int { return int(min(1/epsilon, float64(reading.MaxSpeed))) + 1 }
 
-// BytesOfBin returns the memory of a Bin that has so many speeds, and no parts.
+// BytesOfBin returns the memory of a Bin with the given number of speeds, and no parts.
 func BytesOfBin(speeds int) int { return int(unsafe.Sizeof(Bin{})) + 12*speeds }
 
 // Bytes returns the memory that the bin takes.

@@ -75,7 +75,7 @@ func (h *History) listBins(ctx context.Context, from, to reading.Second) (map[re
 	return days, err
 }
 
-// catalog returns that of the queries which are on no network, for the days that overlap a span.
+// catalog returns the catalog of the queries which are on no network, for the days that overlap a span.
 func (h *History) catalog(ctx context.Context, from, to reading.Second) (*catalog, error) {
 	days, err := h.listBins(ctx, from, to)
 	if err != nil {

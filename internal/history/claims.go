@@ -11,11 +11,11 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Of two imported copies of a row, the one with the later date stands. An import that adds to a row copies what that has, so it must have
+// Of two imported copies of a row, the copy with the later date stands. An import that adds to a row copies what the row has, so it must have
 // read every import that succeeded with an earlier date. The store has no locks, and a gateway may stop at any point. So, as in Paxos:
 //
-//   - An import takes a date after those of all the rows and claims that it finds.
-//   - One that adds to rows stores a claim of that date, then checks that the rows are as it read them, and only then writes its own.
+//   - An import takes a date after the dates of all the rows and claims that it finds.
+//   - An import that adds to rows stores a claim of that date, then checks that the rows are as it read them, and only then writes its own.
 //   - Any import succeeds only if, after writing, it finds no other claim or row that is as late. Otherwise it must be repeated.
 //
 // The rows of an import that fails may stand, since they lack nothing that has succeeded. A claim holds nobody up.
@@ -27,7 +27,7 @@ const (
 // An attempt is one try to import rows of one day.
 type attempt struct {
 	*History
-	rows  selection       // has them all; since is their date
+	rows  selection       // selects all the attempt's rows; since is their date
 	known map[string]bool // its own files and claim, and the files that were there before
 }
 
@@ -116,8 +116,8 @@ func (a *attempt) checkLatest(ctx context.Context, written []string) error {
 	return err
 }
 
-// eachRival visits the claims and rows of the attempt's bins that are dated no earlier, and that it does not know yet.
-// The claims are first, since one is removed once its rows are written.
+// eachRival visits the claims and rows of the attempt's bins that are dated no earlier, and that it does
+// not know yet. The claims go first, since a claim is removed once its rows are written.
 func (a *attempt) eachRival(ctx context.Context, visit func(dateMS int64, mayAdd bool)) error {
 	claims, err := a.Store.List(ctx, a.claimsOf(a.rows.from))
 	if err != nil {

@@ -34,6 +34,7 @@ const (
 	mostSmallFiles = 8
 )
 
+// A definitionsFile is a stored file of queries' definitions, as its name describes it.
 type definitionsFile struct {
 	store.Entry
 	path        string

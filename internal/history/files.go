@@ -64,7 +64,7 @@ func SecondsOfFile(name string) (from, to reading.Second) {
 	return files[0].from, files[0].to
 }
 
-// End returns that of the last bin, or 0.
+// End returns the end of the last bin, or 0.
 func (h *History) End(ctx context.Context) (end reading.Second, _ error) {
 	midnights, err := h.days(ctx, everything.from, everything.to)
 	for i := len(midnights) - 1; i >= 0 && end == 0 && err == nil; i-- {

@@ -10,6 +10,9 @@
 // With late_s, a bin has additions: a further row for each later bin in which its readings can arrive. Each row names the next, and one
 // without readings is written too. So the rules hold for every row, and a reader can tell from the rows alone whether a bin is whole up to a cut-off.
 //
+// A query on a road network has a bin for each segment, in files of their own (segment*.go). An imported bin is made of parts,
+// one for each import that has added to it, and its manifest lists them (batch.go).
+//
 // Answers for long steps come from sums of hours, days and months, which are a cache of the bins (see Sum).
 //
 // A file of bins is Parquet with one row for each bin or addition, in order of query and time. docs/reference/formats.md describes the layout.

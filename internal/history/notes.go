@@ -15,8 +15,8 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Notes tell a later import which readings the bins have. One is either some fingerprints and rows of parts, or
-// a manifest, which lists the parts of some bins. Its name is a hash of its contents, and their size.
+// Notes tell a later import which readings the bins have. A note holds either some fingerprints and rows of parts, or a
+// manifest, which lists the parts of some bins. Its name is a hash of its contents, and their size.
 const (
 	notesFolder = "_imports"
 	noteName    = "%x-%d"

@@ -43,7 +43,7 @@ func invalid(field, format string, args ...any) error {
 	return &FieldError{field, fmt.Sprintf(format, args...)}
 }
 
-// NewPeriod checks the times of a request, for a city with bins of so many seconds.
+// NewPeriod checks the times of a request, for a city with bins of binS seconds.
 func NewPeriod(r *api.HistoryRequest, binS int) (p *Period, err error) {
 	p = &Period{from: reading.SecondOf(r.FromMS), to: reading.SecondOf(r.ToMS), step: reading.Second(r.StepS), bin: reading.Second(binS), partial: r.Partial}
 	if r.StepS == 0 {
@@ -148,8 +148,8 @@ func (p *Period) CutOff(times schedule.Schedule, millis int64) {
 	p.times, p.open, p.writtenMS = times, times.Open(millis), millis-WriteTime.Milliseconds()
 }
 
-// arrivedBefore returns the end of the last bin of arrival that a step counts.
-// One that has not ended is cut off at what should be written, or its newest bins would await additions that have yet to arrive.
+// arrivedBefore returns the end of the last bin of arrival that a step counts. A step that has not ended is cut
+// off at what should be written, or its newest bins would await additions that have yet to arrive.
 func (p *Period) arrivedBefore(step int) reading.Second {
 	if p.earlier != nil {
 		return p.earlier[step]

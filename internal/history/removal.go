@@ -43,7 +43,8 @@ func (h *History) Remove(ctx context.Context, d *Deleted) error {
 	return h.forget(ctx, []uint64{d.FirstGeneration})
 }
 
-// Tombstones returns the generations that are being removed, in order. One that stands again, as after the coordinators were restored, is not.
+// Tombstones returns the generations that are being removed, in order. It leaves out a
+// generation that stands again, as after the coordinators were restored.
 func (h *History) Tombstones(ctx context.Context) (generations []uint64, _ error) {
 	entries, err := h.Store.List(ctx, path.Join(h.Cluster, tombstoneFolder))
 	for _, e := range entries {

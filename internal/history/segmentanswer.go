@@ -28,8 +28,8 @@ func (a *SegmentAsk) has(step int) bool {
 // It is called once for each version that the bins have.
 type SegmentNumbers func(version string) ([]int32, error)
 
-// AnswerSegments is Answer for some segments of one network query. An answer's Query is its segment's index among them.
-// A bin whose version of the network lacks a segment is missing for that.
+// AnswerSegments is Answer for some segments of one network query. An answer's Query is its segment's index
+// among them. A bin whose version of the network lacks a segment is missing for that segment.
 func (h *History) AnswerSegments(ctx context.Context, q *view.Query, asks []SegmentAsk, numbers SegmentNumbers, p *Period, emit func(*Answer)) error {
 	r := &segmentReader{History: h, query: q, asks: asks, numbers: numbers, byVersion: map[string][]int32{}}
 	// Each segment stands in for a query, whose generation is its index plus 1.

@@ -105,7 +105,7 @@ func NewSegmentBinner(c *city.City, q *view.Query, arrival reading.Second, impor
 
 const chunksOfPiece = table.PieceSegments / chunkSegments
 
-// Pieces returns how many there are.
+// Pieces returns the number of pieces.
 func (b *SegmentBinner) Pieces() int { return table.Pieces(len(b.chunks) * chunkSegments) }
 
 // Make makes one piece.

@@ -34,6 +34,7 @@ const (
 // Everywhere is the source of a file that no single territory has made.
 var Everywhere = table.Source{Territories: 1}
 
+// A segmentFile is a stored file of a network query's bins, as its name describes it.
 type segmentFile struct {
 	store.Entry
 	path       string
@@ -73,7 +74,7 @@ func (h *History) segmentFiles(ctx context.Context, from, to reading.Second) ([]
 	return h.segmentFilesIn(days), err
 }
 
-// segmentFilesIn returns them in order of day.
+// segmentFilesIn returns the files of segments in a listing, in order of day.
 func (h *History) segmentFilesIn(days map[reading.Second][]store.Entry) (files []segmentFile) {
 	for _, midnight := range slices.Sorted(maps.Keys(days)) {
 		files = append(files, h.parseSegmentFiles(midnight, days[midnight])...)

@@ -40,6 +40,7 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
+// A segmentHeader begins a file of a network query's bins.
 type segmentHeader struct {
 	Query   string         `cbor:"1,keyasint"`
 	Seconds reading.Second `cbor:"2,keyasint"` // of a bin

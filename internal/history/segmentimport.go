@@ -20,10 +20,10 @@ import (
 	"github.com/gridline/gridline/internal/roads/tally"
 )
 
-// An import into a network query first goes the way of any other, as ordinary rows that have only a count. So each reading counts once, however
-// the files overlap. Its parts keep their readings as matched rows, without positions, and the files of segments are then made from those.
+// An import into a network query first goes the way of any other import, as ordinary rows that have only a count. So each reading counts once, however
+// the files overlap. Its parts keep their readings as matched rows, without positions, and the files of segments are then made from those rows.
 //
-// A part's rows begin with the length of the network's version in a byte, and that version. The store holds them, so their form must not change.
+// A part's rows begin with the length of the network's version in a byte, and that version. The store holds the rows, so their form must not change.
 
 // SegmentRowBytes is the size of one imported row: its segment, its speed, and a byte with its cohort above its mark.
 const SegmentRowBytes = 4 + 2 + 1
@@ -119,7 +119,7 @@ func sizeOfFiles(files []*SegmentFile) (bytes int) {
 	return bytes
 }
 
-// joinSegments returns one file for some that have not been stored.
+// joinSegments joins several files, which have not been stored, into one.
 func (h *History) joinSegments(ctx context.Context, files []*SegmentFile) (*SegmentFile, error) {
 	opened := make([]*openSegmentFile, len(files))
 	for i, file := range files {

@@ -15,8 +15,9 @@ import (
 	"github.com/gridline/gridline/internal/quantile/keyed"
 )
 
-// segmentRows are the rows that some files of segments have of some bins. All segments have the same rows, and a file stores nothing for one without readings.
-// So the rows are put in order once, and a segment takes memory only for those that have readings.
+// segmentRows reads bins from the files of a query on a road network. A row is a bin, or a later addition to it.
+// All segments have the same rows, and a file stores nothing for a segment without readings. So the rows are
+// sorted once, and a segment takes memory only for the rows in which it has readings.
 type segmentRows struct {
 	*History
 	files []*rowsOfFile
@@ -30,10 +31,11 @@ type storedRow struct {
 	file *rowsOfFile
 }
 
+// rowsOfFile is one file's part in a segmentRows.
 type rowsOfFile struct {
 	openSegmentFile
 	damage error
-	places []map[reading.Second]int // in the rows, by batch and start
+	places []map[reading.Second]int // indexes into the rows, by batch and start
 	found  []foundRow               // by the last read
 }
 
@@ -110,8 +112,8 @@ func (s *segmentRows) eachFile(ctx context.Context, work func(context.Context, *
 	return reads.Wait()
 }
 
-// read visits the best copy of each row of some segments, in order, unless it fails. What a damaged file holds is missing.
-// The segments get the given generations, and numbers returns their numbers in the same order. A row is valid only during its visit.
+// read visits the best copy of each row of some segments, in order. Rows that a damaged file holds are missing. Each segment's rows get the
+// matching element of generations, and numbers returns the segments' numbers in the same order. A row is valid only during its visit.
 func (s *segmentRows) read(ctx context.Context, generations []uint64, numbers SegmentNumbers, memory *allowance, visit func(*Bin)) error {
 	has := make([]int32, len(generations)*len(s.rows)) // by segment and row
 	charged := make(chan int, len(s.files))
@@ -144,8 +146,8 @@ func (s *segmentRows) read(ctx context.Context, generations []uint64, numbers Se
 	return err
 }
 
-// visitBest visits one copy of each of a segment's rows, in the memory of a bin that has its generation.
-// A merger whose view was stale may have matched a bin with an older version of the network, so a bin takes only the additions that have its own.
+// visitBest visits one copy of each of a segment's rows, reusing b, which has the segment's generation. A merger whose view was stale may
+// have matched a bin with an older version of the network, so a bin takes only the additions that have the bin's own version.
 func (s *segmentRows) visitBest(has []int32, summer *keyed.Summer, b *Bin, visit func(*Bin)) {
 	var last, bin *storedRow
 	for i, found := range has {
@@ -169,7 +171,7 @@ func (s *segmentRows) visitBest(has []int32, summer *keyed.Summer, b *Bin, visit
 	}
 }
 
-// fillFound reports false if the record is malformed.
+// fillFound fills the bin from a segment's record, and reports false if the record is malformed.
 func (b *Bin) fillFound(summer *keyed.Summer, found *foundRow, weight reading.Weight) bool {
 	if found.facts != nil {
 		facts := *found.facts
@@ -189,9 +191,9 @@ func (b *Bin) fillFound(summer *keyed.Summer, found *foundRow, weight reading.We
 	return true
 }
 
-// An askedSegment is one that is read from a chunk.
+// An askedSegment is a segment that is to be read from a chunk.
 type askedSegment struct {
-	first  int // of its entries in the table of what each segment has
+	first  int // the index of its first entry in the table of what each segment has
 	offset int
 }
 

@@ -67,7 +67,7 @@ func (h *History) removeSegmentSums(ctx context.Context, midnight reading.Second
 	return err
 }
 
-// segmentCatalogs returns one for each query on a network, given the listing of the days that overlap a span.
+// segmentCatalogs returns a catalog for each query on a network, given the listing of the days that overlap a span.
 func (h *History) segmentCatalogs(ctx context.Context, days map[reading.Second][]store.Entry, from, to reading.Second) (map[uint64]*catalog, error) {
 	catalogs := map[uint64]*catalog{}
 	of := func(generation uint64) *catalog {
@@ -146,7 +146,7 @@ func (h *History) sumSegmentsOfDay(ctx context.Context, c *catalog, midnight rea
 	})
 }
 
-// damage returns that of any file. Sums would not notice if such a file were put back from a backup, so none are made without it.
+// damage returns the damage of any file. Sums would not notice if a damaged file were put back from a backup, so no sums are made without that file.
 func (s *segmentRows) damage() (err error) {
 	for _, f := range s.files {
 		err = cmp.Or(err, f.damage)

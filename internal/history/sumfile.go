@@ -28,6 +28,7 @@ const (
 	sumReadBytes  = 4 << 20 // in one request
 )
 
+// A sumFile is a stored file of sums, as its name describes it.
 type sumFile struct {
 	store.Entry
 	path          string

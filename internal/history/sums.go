@@ -20,8 +20,8 @@ import (
 // Sum adds up the bins of each compacted day, by the hour and as a whole, and then the days of each month. It removes the sums that
 // are out of date, and leaves alone what has ended or was written after the time settled.
 //
-// Sums are only a cache. Their names say which files they were made from, and a reader uses them only while a day has just those.
-// So whatever adds, replaces or removes bins need not know of them.
+// Sums are only a cache. Their names say which files they were made from, and a reader uses them only while a day has exactly those files.
+// So whatever adds, replaces or removes bins need not know about sums.
 func (h *History) Sum(ctx context.Context, settled time.Time) error {
 	catalogs, err := h.catalogs(ctx, h.TendFrom)
 	for _, network := range slices.Sorted(maps.Keys(catalogs)) {
@@ -135,7 +135,7 @@ func (h *History) sumRows(ctx context.Context, c *catalog, midnight reading.Seco
 	return errors.Join(hours.finish(), whole.finish())
 }
 
-// sumMonth does nothing until each of the month's days has its sums. It takes a few queries at a time, to bound memory.
+// sumMonth writes a month's sums, once each of its days has sums. It takes a few queries at a time, to bound memory.
 func (h *History) sumMonth(ctx context.Context, c *catalog, month timeRange) error {
 	var days [][]sumFile
 	var versions []string
@@ -199,7 +199,8 @@ func (h *History) discardIfDamaged(ctx context.Context, files []sumFile, err err
 	return nil
 }
 
-// A summer adds up the consecutive terms that have the same origin, and writes their sums. It rounds nothing, so an answer is the same with them or without.
+// A summer adds up consecutive terms (bins, or sums of bins) that have the same origin, and writes
+// their sums. It rounds nothing, so an answer is the same with or without the sums.
 type summer struct {
 	ctx    context.Context
 	writer sumWriter
@@ -213,7 +214,7 @@ type summer struct {
 	used          [reading.MaxSpeed/64 + 1]uint64 // a bit for each speed
 }
 
-// add counts a term in the sum that begins at a second. Any rows that it has or awaits arrive by a time.
+// add counts a term in the sum that begins at start. All rows that the term has or awaits arrive by lastArrivalMS.
 func (s *summer) add(t *term, start reading.Second, lastArrivalMS int64) {
 	of := t.origin
 	of.start = start

@@ -33,6 +33,7 @@ type zeroWatch struct {
 	found    bool // on an earlier day
 }
 
+// A zeroRun is what one vehicle's rows show about whether a heading of 0 means north, or no heading.
 type zeroRun struct {
 	position      grid.Point
 	steps, astray int32 // steps with a heading of 0; and how many of them do not go north

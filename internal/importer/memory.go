@@ -26,7 +26,8 @@ func (im *Importer) bytesOfBins(rowsOf func(query int) int) (bytes int) {
 	return bytes
 }
 
-// measureCounts lowers each large countBytes by where the rows are. A street has few of a city's, and a token may store only so many batches of one day.
+// measureCounts lowers each large estimate of countBytes, by looking at where the rows are. A street has few
+// of a city's rows, and a token may store only a limited number of batches of one day.
 func (im *Importer) measureCounts() error {
 	boxes := make([]grid.Box, len(im.queries))
 	for i, q := range im.queries {

@@ -29,6 +29,7 @@ type update struct {
 	same, corrected int
 }
 
+// A merge says how a bin of the files joins an earlier import's bin, whose manifest it names.
 type merge struct {
 	manifest string
 	keep     []int

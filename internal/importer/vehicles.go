@@ -46,7 +46,7 @@ type judge struct {
 	exceptions map[vehicleSpan]bool
 }
 
-// leaveOutWrongUnits makes the rows of each vehicle with a wrong unit unreadable. One that cannot be judged goes with the rest.
+// leaveOutWrongUnits makes the rows of each vehicle with a wrong unit unreadable. A vehicle that cannot be judged is treated like the majority.
 func (im *Importer) leaveOutWrongUnits(exceptions map[vehicleSpan]bool, mostAreWrong bool) error {
 	if len(exceptions) == 0 && !mostAreWrong {
 		return nil

@@ -31,6 +31,7 @@ type odeMessage struct {
 	} `json:"payload"`
 }
 
+// A safetyMessage is a J2735 Basic Safety Message in JSON.
 type safetyMessage struct {
 	Core   *coreData `json:"coreData"`
 	PartII []struct {
@@ -41,6 +42,7 @@ type safetyMessage struct {
 	} `json:"partII"`
 }
 
+// coreData is the fields of a safetyMessage that make a reading.
 type coreData struct {
 	ID       string   `json:"id"`
 	SecMark  *int64   `json:"secMark"` // milliseconds into the minute

@@ -17,7 +17,7 @@ import (
 // lookTimeout leaves time for another look before a lease lapses.
 const lookTimeout = time.Second
 
-// keepLeases renews them until ctx ends.
+// keepLeases renews the source's leases until ctx ends.
 func (s *Source) keepLeases(ctx context.Context, brokers kmsg.Requestor) {
 	for next := time.Now(); load.SleepUntil(ctx, next); {
 		next = time.Now().Add(lease.RenewEvery)

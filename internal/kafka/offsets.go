@@ -107,7 +107,7 @@ func (l *ledger) isRevoked() bool {
 	return l.revoked
 }
 
-// ledgers has one for each partition that the source reads. It is safe for concurrent use.
+// ledgers has a ledger for each partition that the source reads. It is safe for concurrent use.
 type ledgers struct {
 	mu  sync.Mutex
 	all map[topicPartition]*ledger

@@ -20,7 +20,7 @@ type seeds struct {
 	consumers []*kgo.Client
 }
 
-// newConsumer returns one that follows the choice among all.
+// newConsumer returns a consumer whose seed brokers follow the choice among all.
 func (s *seeds) newConsumer(all []string, options []kgo.Opt) (*kgo.Client, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

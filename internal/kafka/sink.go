@@ -172,7 +172,7 @@ func isLater(a, than *api.Answer) bool {
 // What Kafka takes in place of a time.
 const earliest, latestOffset = -2, -1
 
-// offsetsAt returns that of each partition.
+// offsetsAt returns each partition's offset at a time.
 func (s *Sink) offsetsAt(ctx context.Context, when int64) (map[int32]int64, error) {
 	describe := kmsg.NewPtrMetadataRequest()
 	describe.Topics = []kmsg.MetadataRequestTopic{{Topic: &s.topic}}

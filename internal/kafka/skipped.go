@@ -19,6 +19,7 @@ type skipped struct {
 	ranges []skippedRange // the oldest first
 }
 
+// A skippedRange is a range of messages that the live reader has jumped over.
 type skippedRange struct {
 	offsetRange
 	at    time.Time // of the jump

@@ -59,8 +59,8 @@ const (
 // MessageBytes is the size of the largest message between nodes. A gateway's whole view but for the queries is one, so the coordinators keep that smaller.
 const MessageBytes = 1 << 30
 
-// MostForDefinitions is how much of its memory a node that starts may need merely to hold the queries. With more it stops, before it is killed.
-// That is well above what the coordinators admit under the same limit.
+// MostForDefinitions is how much of its memory a node that starts may need merely to hold the queries. With more it
+// stops, before it is killed. The limit is well above what the coordinators admit under the same limit.
 func MostForDefinitions(memory int) int { return memory / 4 * 3 }
 
 // RoomFor returns how much of a merger's memory or CPU its queries may use in all, once a new query of some size is added.

@@ -25,7 +25,7 @@ func FollowCity(ctx context.Context, options client.Options, f func(api.City)) {
 	}
 }
 
-// URLsOf returns the stations' URLs, in the city's order. That of one which has not joined is empty.
+// URLsOf returns the stations' URLs, in the city's order. A station that has not joined has an empty URL.
 func URLsOf(c api.City) (urls []string) {
 	for _, s := range c.Stations {
 		urls = append(urls, s.URL)

@@ -82,7 +82,7 @@ func (a *answerer) watchDeadlines(queries []*query.State) {
 	}
 }
 
-// lookAt sets a query's time. One that has been dropped must be looked at too, so that its block can be freed.
+// lookAt sets the time at which a query is next looked at. It must also be called for a dropped query, so that the query's block can be freed.
 func (a *answerer) lookAt(q *query.State, at int64) {
 	b := a.blocks[q.Key/blockKeys]
 	if b == nil && at == never {

@@ -26,6 +26,7 @@ const (
 	stampGap, failedStampGap = 100 * time.Millisecond, 10 * time.Second
 )
 
+// A stampRow is the highest stamp that the merger has seen of one epoch, as StampFile stores it.
 type stampRow struct {
 	Group, Epoch, Term uint32
 	Index              uint64

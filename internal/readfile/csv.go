@@ -19,7 +19,7 @@ import (
 const (
 	// csvBlock is about how much of a file one core parses at a time.
 	csvBlock = 4 << 20
-	// The line of names must be within so many lines and bytes of the start. A title may stand above it.
+	// The line of names must be within headLines lines and headBytes bytes of the start. A title may stand above it.
 	headLines, headBytes = 50, 64 << 10
 	// longestField is how far a block is extended to the end of a quoted field that spans lines.
 	longestField = 64 << 10
@@ -56,7 +56,7 @@ func (j *job) readCSV(path string, file io.Reader) error {
 	return j.ctx.Err()
 }
 
-// readHead reads up to the line of names. That is the first that has the most fields of a reading, with any of the usual separators.
+// readHead reads up to the line of column names: the first line that names the most fields of a reading, with any of the usual separators.
 func (j *job) readHead(path string, in *bufio.Reader) (best csvTable, lines int64, problem error) {
 	head, err := in.Peek(headBytes)
 	if err != nil && err != io.EOF {
@@ -136,7 +136,7 @@ func splitLine(line []byte, separator rune) []string {
 	return record
 }
 
-// withoutEmptyEnd drops the empty fields that a spreadsheet adds to a line, but keeps at least so many.
+// withoutEmptyEnd drops the empty fields that a spreadsheet adds to a line, but never shortens the line below least fields.
 func withoutEmptyEnd(record []string, least int) []string {
 	for len(record) > least && strings.TrimSpace(record[len(record)-1]) == "" {
 		record = record[:len(record)-1]

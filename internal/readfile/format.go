@@ -192,7 +192,7 @@ func (f *Format) newTable(path string, columns []string) (t *table, err error) {
 	return t, err
 }
 
-// find returns the column that has the first of some names, or -1. One that is spelt exactly so goes before one that is spelt alike.
+// find returns the column that has the first of some names, or -1. An exact match goes before a name that is only spelt alike.
 func find(columns, names []string) (at int, twice bool) {
 	for _, name := range names {
 		for _, matches := range []func(string) bool{func(c string) bool { return c == name }, func(c string) bool { return fold(c) == fold(name) && fold(c) != "" }} {

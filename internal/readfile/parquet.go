@@ -207,7 +207,7 @@ func floatCell(k kind, number float64) cell {
 	return cell{kind: k, number: number}
 }
 
-// decimals converts integers of any width, of which the last so many digits are a fraction.
+// decimals converts integers of any width, of which the last scale digits are a fraction.
 func decimals(scale int32) converter {
 	divisor := math.Pow10(int(scale))
 	whole := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(min(scale, 100))), nil)

@@ -57,8 +57,8 @@ func (m *Map) Options() Options { return m.file.Options }
 // Matcher makes the network, which takes about 5 s for a million segments.
 func (m *Map) Matcher() (*Network, error) { return New(m.Streets(), m.file.Options) }
 
-// MatcherOf makes the network of the streets whose forward segments pass a test. It also returns the map's number for each segment of that.
-// A match depends only on the streets within reach, so a reading near no other street gets the same one as from Matcher.
+// MatcherOf makes the network of the streets whose forward segments pass a test. It also returns the map's number for each segment of the new
+// network. A match depends only on the streets within reach, so a reading near no other street gets the same match as from Matcher.
 func (m *Map) MatcherOf(test func(Segment) bool) (_ *Network, segments []Segment, _ error) {
 	var some []api.Street
 	for s := range Segment(m.Segments()) {
@@ -96,7 +96,7 @@ func (m *Map) Streets() []api.Street {
 // StreetCount is how many streets there are.
 func (m *Map) StreetCount() int { return len(m.file.Kinds) }
 
-// StreetAt returns one of Streets.
+// StreetAt returns the ith element of Streets.
 func (m *Map) StreetAt(i int) api.Street { return m.street(i, nil) }
 
 // street appends the street's line to some points.

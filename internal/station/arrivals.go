@@ -62,8 +62,9 @@ func belongTogether(f *frame.Frame, digest epoch.Hash, arrivals []byte) bool {
 	return len(arrivals) == 0 || err == nil && a.Group == f.Group && a.Second == f.Second && a.Digest() == digest
 }
 
-// lateOf returns the late_s that a second has in the group. That of its epoch bounds it, or if it has none, that of the epoch before.
-// So every writer gives a second the same, and a reading that was late stays so. It reports false if the station cannot tell which epoch that is.
+// lateOf returns the late_s that a second has in the group. The late_s of the second's epoch bounds it or, if the
+// second has no epoch, the late_s of the epoch before. So every writer gives a second the same late_s, and a reading
+// that was late stays late. It reports false if the station cannot tell which epoch applies.
 func (g *group) lateOf(at reading.Second) (late reading.Second, known bool) {
 	times := g.station.view.City.Schedule
 	if at < g.row().First && at >= g.station.view.Cluster.First { // It may have been given a shard since.

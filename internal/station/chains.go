@@ -19,9 +19,10 @@ import (
 const (
 	// chainReplyDigests is about the most that one reply holds.
 	chainReplyDigests = 1024
-	// Missing digests are asked for from one station in each round, and then from all at once and ever more slowly, down to this.
+	// Missing digests are asked for from one station in each round, and then from all at once and ever more slowly, with pauses of up to maxChainPause.
 	maxChainPause = 10 * time.Second
-	// A station does not wait for them to be healthy, once each other station has been asked so often, and the members have said that they lack them.
+	// A station's health no longer waits for missing digests once each other station has been
+	// asked chainTries times, and the members have said that they lack them.
 	chainTries = 3
 )
 
@@ -52,8 +53,8 @@ func (seat *seat) newestSeal() reading.Second {
 	return max(seat.Sealed(), seat.group.station.anchor(seat.Epoch(), ownership.Forever).Second, seat.Epoch().Record.Second)
 }
 
-// anchor returns the link from which a second's digest follows. That is the record if it reaches so far. Beyond it a member
-// goes by the seals that it has been sent, or that the witnesses of an epoch in doubt had.
+// anchor returns the link from which a second's digest follows: the coordinators' record, if it reaches that far. Beyond the
+// record a member goes by the seals that it has been sent, or that the witnesses of an epoch in doubt had.
 func (s *Station) anchor(e *epoch.Epoch, second reading.Second) epoch.Link {
 	if second <= e.Record.Second || e.Closed {
 		return e.Record

@@ -74,7 +74,7 @@ func (g *group) unfinishedCopies(now node.Now) func(func(*epoch.Epoch, *logCopy)
 	}
 }
 
-// extentToCopy returns how far an epoch has counted on earlier processes of the station. That is zero until it has rested.
+// extentToCopy returns how far an epoch has relied on earlier processes of the station. The extent is zero until the epoch has come to rest.
 func (g *group) extentToCopy(e *epoch.Epoch) extent {
 	switch {
 	case e.HasJoined(g.station.host.Process()):

@@ -31,7 +31,7 @@ const (
 	maxCached = 1 << 21
 )
 
-// A sealedSecond is one that is in memory.
+// A sealedSecond is a sealed second that is in memory.
 type sealedSecond struct {
 	*ledger.Second // nil if the log has turned out to lack some of it
 	keptAt         time.Duration

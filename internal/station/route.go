@@ -167,7 +167,7 @@ func (g *group) holders(now node.Now, second reading.Second) (stations []city.St
 		if second < first || end != 0 && second >= end || e.Closed && second > e.Record.Second {
 			continue
 		}
-		// One that is silent would swallow every batch. So a second that is long sealed is asked of each in turn.
+		// A silent station would swallow every batch. So for a second that is long sealed, each station is asked in turn.
 		turn := 0
 		if second < g.station.schedule.Sealable(g.station.schedule.Clock(now)) {
 			turn = int(now.Mono / time.Second)

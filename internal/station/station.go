@@ -78,7 +78,7 @@ type Config struct {
 	CPUTime func() time.Duration
 	// IdleTime, if set, says for how long the cores that the station shares have had nothing to do.
 	IdleTime func() time.Duration
-	// Weigh, if set, asks for so many times an ordinary share of those cores.
+	// Weigh, if set, asks for weight times an ordinary share of those cores.
 	Weigh func(weight float64)
 }
 

@@ -38,12 +38,13 @@ func newTakeover(now node.Now, seat *seat) takeover {
 	return takeover{firstSealAt: now.Mono + firstSealDelay}
 }
 
-// watchHome expects the group's home from the start if that is the writer which was replaced, and may live. Otherwise it must first be heard.
+// watchHome expects readings from the group's home station from the start, if that station is the
+// writer which was replaced and may be alive. Otherwise the station must first be heard.
 func (seat *seat) watchHome(now node.Now) stragglers.Home {
 	replaced, mayLive := seat.Replaced()
 	id := seat.homeStation()
 	home := stragglers.Home{Schedule: seat.group.station.schedule, Name: id.Name(), Expected: mayLive && replaced == id}
-	home.NoteRound(now) // One that was replaced for its silence is overdue already, and the first seal may come before any round.
+	home.NoteRound(now) // A station that was replaced for its silence is overdue already, and the first seal may come before any round.
 	return home
 }
 

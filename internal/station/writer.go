@@ -28,9 +28,9 @@ const (
 	minFullCommit, maxFullCommit, fullCommitTime = 256 << 10, 3 << 20, 40 * time.Millisecond
 	// A seal cannot overtake the entries before it. So no batches are appended while this many bytes are not yet durable.
 	maxInflight = 512 << 10
-	// Batches may wait for that, up to this many bytes and this much longer than a round.
+	// Batches may queue meanwhile, up to maxQueue bytes, and for maxQueueWait longer than a round.
 	maxQueue, maxQueueWait = 8 << 20, 400 * time.Millisecond
-	// Fewer bytes than this are not why a commit was slow, so shedding would not hurry it.
+	// A commit of fewer than minQueue bytes was not slow because of its size, so shedding would not hurry it.
 	minQueue = 64 << 10
 	// Once two commits running have had more and taken slowCommit, no batches wait for room: they would hold up the next seal.
 	slowCommit = 200 * time.Millisecond
@@ -152,7 +152,7 @@ func (w *writer) resetCoder() {
 	w.coder = w.seat.ledger.NewCoder(first)
 }
 
-// second returns one that is not finished, or nil if it is beyond the mark, or an earlier writer has logged nonsense in it.
+// second returns a second that is not finished, or nil if it is beyond the mark, or an earlier writer has logged nonsense in it.
 func (w *writer) second(at reading.Second) *ledger.Second {
 	second, known := w.open[at]
 	if !known && w.finished < at && at <= w.seat.Mark() {
@@ -384,8 +384,8 @@ func (w *writer) isDurable(index uint64) bool {
 	return w.seat.Durable() != 0 && index <= w.seat.Durable()
 }
 
-// follow acts on what has become durable or final, and reports whether the writer goes on.
-// One that has replaced its backup does, since it has the same log in the next term.
+// follow acts on what has become durable or final, and reports whether the writer goes on. A
+// writer that has replaced its backup does, since it has the same log in the next term.
 func (w *writer) follow(now node.Now) bool {
 	s, seat := w.station, w.seat
 	if seat.Writing() && seat.Term() == w.term+1 {

@@ -87,8 +87,8 @@ func (n *Network) Fit(stretches []Stretch, directed bool) {
 	workers.Wait()
 }
 
-// FitDrawn is Fit for lines that somebody has drawn along a road. If they have to be narrowed they are first moved onto the streets,
-// since a drawing can be further from its road than the corridor will reach. One that mostly follows no street is a road of its own.
+// FitDrawn is Fit for lines that somebody has drawn along a road. If they have to be narrowed they are first moved onto the streets, since a
+// drawing can be further from its road than the corridor will reach. A line that mostly follows no street is a road of its own.
 func (n *Network) FitDrawn(lines []Line, widthM float64, directed bool) Corridor {
 	c := Corridor{Parts: lines, WidthM: widthM}
 	var drawn []spot
@@ -193,7 +193,8 @@ func parallel(at, other spot, directed bool) bool {
 	return turn <= parallelTurn || turn >= 180-parallelTurn && !(directed && other.street.Properties.OneWay)
 }
 
-// outweighs reports whether one road is of a greater kind than another, or has a clearly higher limit. One that is not on the map is of the least kind.
+// outweighs reports whether one road is of a greater kind than another, or has a
+// clearly higher limit. A road that is not on the map is of the least kind.
 func outweighs(road, lesser *api.Street) bool {
 	if lesser == nil {
 		return rank(road.Properties.Kind) < len(Kinds)-1

@@ -1,6 +1,17 @@
-// Package upgrade carries a cluster over from the versions that replicated by Raft, which wrote the folder formats 1 to 6.
+// Package upgrade and its subpackages open what earlier releases stored.
 //
-// Their frames stay where they are. But each group's last readings are only in its Raft logs, and one disk's copy may lack
+//	written by     what                                          opened by
+//	before 0.8.0   the coordinators' rows about Raft logs        this package, on coordinators
+//	before 0.8.0   the Raft logs                                 oldlog, on stations
+//	up to 0.9.0    the frames and arrivals of later graces       ladder, on stations and mergers
+//	up to 0.9.0    alerts, deleted queries and adopted history   format8, on all nodes but stations
+//
+// Another package may import these only in a file named olddata.go, which also has the steps that need that package's private state.
+// So those files and this folder are what goes when a release need no longer be opened.
+//
+// # From Raft
+//
+// The releases that wrote the folder formats 1 to 6 replicated by Raft. Their frames stay where they are. But each group's last readings are only in its Raft logs, and one disk's copy may lack
 // committed entries, or have some that were not. So the old logs are closed much as an epoch is:
 //
 //  1. A group's old row becomes a [view.Inherited] with no epochs (rows.go).

@@ -8,12 +8,12 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// The old logs first end at the present, since a copy that has not been seen may go further than the others. As the newest is settled,
-// that end moves back to where the cluster was stopped. The stop is then a gap between epochs like any other: it needs no frames,
-// however long it is, and history is made of the seconds before it although they are older than the retention.
+// When an upgrade begins, the old Raft logs are taken to end at the present, since a copy that has not been seen may go further than the others. Once a
+// group's newest log is settled, its end moves back to where the cluster was stopped. The stop is then a gap between epochs like any other: it needs no
+// frames, however long it is, and history is made of the seconds before it although they are older than the retention.
 
-// stoppedFrom returns the second from which nothing was saved by a group or in its cells, given whole evidence on its newest log.
-// If other logs leave that in doubt, it is the end that the logs have, and silent are the stations that could tell.
+// stoppedFrom returns the second from which nothing was saved by a group or in its cells. The evidence on the group's newest log must be
+// complete. If other logs leave the answer in doubt, it returns the logs' present end, and silent lists the stations that could tell.
 func (s *Settler) stoppedFrom(id city.StationID, past *view.Inherited) (from reading.Second, silent []city.StationID) {
 	hear := func(e evidence) {
 		from, silent = max(from, e.used+1), union(silent, e.silent)
@@ -36,7 +36,7 @@ func (s *Settler) stoppedFrom(id city.StationID, past *view.Inherited) (from rea
 		e := s.evidenceOn(id, past, log)
 		borrowers = union(borrowers, e.borrowers)
 		hear(e)
-		if e.whole() && e.best.Begun != 0 { // The loans of earlier logs ended then.
+		if e.whole() && e.best.Begun != 0 { // The loans of earlier logs ended when this log began.
 			break
 		}
 	}
@@ -51,7 +51,7 @@ func (s *Settler) stoppedFrom(id city.StationID, past *view.Inherited) (from rea
 }
 
 // awaited returns the stations that keep a group's newest log from being settled, although its own evidence is whole.
-// They matter only after a stop so long that the last bin of history would be lost without them.
+// Such stations matter only after a stop so long that the last bin of history would be lost without them.
 func (s *Settler) awaited(id city.StationID, past *view.Inherited, e evidence) []city.StationID {
 	if past.End <= e.used+1 || !e.whole() {
 		return nil

@@ -19,7 +19,8 @@ const slimProgram = "gridline-station"
 // gcPercent weighs a small station's memory against its CPU. The figures are in journal/station-memory.md.
 const gcPercent = 60
 
-// AfterApply, which the parser calls, changes to the slim program and sets up Go's runtime, except where the environment has.
+// AfterApply is called by the command-line parser. It replaces the process by the slim
+// program, and tunes Go's runtime, except for settings that the environment makes.
 func (*Command) AfterApply() error {
 	self, _ := os.Executable()
 	process.Exec(chooseProgram(self), true)

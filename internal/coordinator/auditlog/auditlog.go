@@ -42,6 +42,7 @@ type Log struct {
 	charges
 }
 
+// A segment is one stored row of the audit log, with consecutive entries.
 type segment struct {
 	key      string
 	Last     int64 // the number of its last entry

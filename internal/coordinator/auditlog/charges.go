@@ -10,19 +10,20 @@ const (
 	allowanceBytes = KeptBytes
 
 	sharedBytes  = 2 * KeptBytes // the unstored entries of all authors together
-	mostBytes    = 3 * KeptBytes // the same, for administrators
+	mostBytes    = 3 * KeptBytes // the limit on unstored entries that applies to administrators
 	reserveBytes = 64 << 10      // what each author may always add, so that no author can block the others
 )
 
+// charges counts the bytes that each author has added to the audit log.
 type charges struct {
 	total    int            // bytes of the entries that are not stored
-	byAuthor map[string]int // the same
+	byAuthor map[string]int // the same bytes, by author
 
 	added   map[string]int // since sinceMS, stored or not; a new leader begins afresh
 	sinceMS int64
 }
 
-// HasRoomFor reports whether an author may add entries of any size. Each may have only as much unstored as it leaves free.
+// HasRoomFor reports whether an author may add entries of any size. An author may have only as many unstored bytes as it leaves free.
 func (c *charges) HasRoomFor(author string) bool {
 	return c.byAuthor[author] < sharedBytes-c.total && !c.Spent(author)
 }
@@ -30,7 +31,7 @@ func (c *charges) HasRoomFor(author string) bool {
 // Spent reports whether an author has used up its allowance.
 func (c *charges) Spent(author string) bool { return c.added[author] >= allowanceBytes }
 
-// InReserve reports whether so many more bytes fit into the room that no other author can take.
+// InReserve reports whether further bytes fit into the author's reserve, which no other author can take.
 func (c *charges) InReserve(author string, bytes int) bool {
 	return c.byAuthor[author]+bytes <= reserveBytes && !c.Spent(author)
 }
@@ -38,7 +39,7 @@ func (c *charges) InReserve(author string, bytes int) bool {
 // Full reports whether even administrators must wait for entries to be stored.
 func (c *charges) Full() bool { return c.total >= mostBytes }
 
-// ExpireCharges renews the allowances when that is due, or when the clock has gone back by as much.
+// ExpireCharges renews the allowances once ChargedFor has passed, or the clock has gone back by as much.
 func (c *charges) ExpireCharges(nowMS int64) {
 	if max(nowMS-c.sinceMS, c.sinceMS-nowMS) >= ChargedFor.Milliseconds() {
 		c.added, c.sinceMS = nil, nowMS

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// The oldest records of ended queries are dropped beyond so many queries or bytes. Only long labels or ids reach the bytes.
+	// The oldest records of ended queries are dropped beyond maxEnded queries or maxEndedBytes. Only long labels or ids reach the limit in bytes.
 	maxEnded, maxEndedBytes = 1 << 15, 16 << 20
 	// endedRecordBytes is the size at which a commit begins another record.
 	endedRecordBytes = 32 << 10

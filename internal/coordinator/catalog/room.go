@@ -29,7 +29,7 @@ const (
 	// maxStoredBytes bounds the control.Size of all queries. Packed, they take a third of that
 	// in the leader's memory and in etcd, and at most twice as much with dead entries.
 	maxStoredBytes = 2560 << 20
-	// They may also be only this part of a coordinator's memory. One that takes over holds them twice, beside the audit log and etcd.
+	// The queries may also take only 1/storedShare of a coordinator's memory. A coordinator that takes over holds them twice, beside the audit log and etcd.
 	storedShare = 4
 	// All records must fit in the message that has a whole view.
 	maxRecordBytes = limits.MessageBytes / 8

@@ -102,8 +102,8 @@ func (g *group) noteSwitches(e *epoch.Epoch, w *watch) {
 	}
 }
 
-// isYetToHear reports whether a station's last heartbeat came too early to speak of an epoch.
-// One that had only just returned is not excused, since one that can only send is heard for a few seconds at a time.
+// isYetToHear reports whether a station's last heartbeat came too early to speak of an epoch. A station that had only just
+// returned is not excused, since a station that can send but not receive is heard for a few seconds at a time.
 func (g *group) isYetToHear(id city.StationID, w *watch) bool {
 	member := g.Registry.ByID[id]
 	return member.LastSeen <= w.since+timeToHear && w.since-member.AliveSince > limits.NodeTimeout

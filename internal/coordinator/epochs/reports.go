@@ -25,7 +25,7 @@ type station struct {
 	newestNote  reading.Second             // that any of the station's processes has reported in this term
 
 	revision int64 // of its view
-	unaware  bool  // It has been given up, and its view has not moved since. One that can only send would otherwise be tried again and again.
+	unaware  bool  // It has been given up, and its view has not moved since. A station that can send but not receive would otherwise be tried again and again.
 }
 
 // RecordStation takes the status in a heartbeat from the process that holds a station's name.

@@ -13,9 +13,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A member may enter Raft only with a log that has everything which it ever acknowledged, and its disk may have lost some of that.
-// Package quorum decides whose log it takes, and this file takes the steps. It fetches an image, which is a copy of a member's log and
-// database, stages that in a temporary folder, and installs it in place of its own. It keeps its identity for as long as it is a voter (voters.go).
+// A member may enter Raft only with a log that has everything which it ever acknowledged, and its disk may have lost some of that. Package quorum
+// decides whose log it takes, and this file takes the steps. The member fetches an image, which is a copy of a member's log and database, stages the
+// image in a temporary folder, and installs it in place of its own log. It keeps its identity for as long as it is a voter (voters.go).
 
 const warnInterval = 30 * time.Second
 

@@ -16,7 +16,7 @@ type Roster interface {
 	Seats() []Seat
 	// CheckOrder says why Order would refuse an order.
 	CheckOrder(Order) error
-	// Order has the leader start a change. That may fail, so it is repeated until Seats shows it.
+	// Order has the leader start a change. The change may fail, so the caller repeats the order until Seats shows it.
 	Order(Order) error
 }
 

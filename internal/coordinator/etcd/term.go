@@ -93,7 +93,7 @@ type Term struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	entryBytes int // a transaction is padded to one log entry for each so many bytes; 0 for no padding
+	entryBytes int // a transaction is padded to one log entry for each entryBytes; 0 for no padding
 
 	hashes map[string]uint64
 	digest uint64 // the sum of the hashes

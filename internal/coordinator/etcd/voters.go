@@ -39,7 +39,7 @@ func membershipOf(path string, peers map[string]string) (found quorum.Membership
 	return found, err
 }
 
-// readMembership also checks etcd's own list of members, which the log's first entries make. That is all there is until a generation has begun.
+// readMembership also checks etcd's own list of members, which the log's first entries make. That list is all there is until a generation has begun.
 func readMembership(tx *bbolt.Tx, applied uint64, peers map[string]string) (found quorum.Membership, _ error) {
 	members, err := readMembers(tx.Bucket(schema.Members.Name()))
 	if err != nil {

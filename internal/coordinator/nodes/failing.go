@@ -122,8 +122,8 @@ func (r *Registry) awaitsFirstEpoch(now node.Now, g view.Group, id city.StationI
 
 func (m *Member) diskFails() bool { return m.Load != nil && m.Load.DiskFails }
 
-// isUnheard reports whether a station gets no reply from the groups that it has left.
-// One that is in no group cannot lag, so this is the only sign that it still cannot reach its peers.
+// isUnheard reports whether a station gets no reply from the groups that it has left. A station that is
+// in no group cannot lag, so this is the only sign that it still cannot reach its peers.
 func (m *Member) isUnheard() bool { return m.Load != nil && m.Load.Unheard }
 
 // Trouble tells an operator what is wrong with a station, if anything, and how soon it will be replaced unless it recovers.

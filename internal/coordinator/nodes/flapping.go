@@ -11,9 +11,9 @@ import (
 // are copied twice too. So one that keeps doing that is left without seats until it has stopped, as routers dampen a route that flaps.
 
 const (
-	// flappingAt is the number of lapses from which a station flaps. One that lasts for --replace-after counts twice.
+	// flappingAt is the number of lapses from which a station flaps. A lapse that lasts for --replace-after counts twice.
 	flappingAt = 4
-	// Lapses are forgotten once it has been heard for quietPeriods times --replace-after, and no sooner than after minQuiet.
+	// Lapses are forgotten once the station has been heard for quietPeriods times --replace-after, and no sooner than after minQuiet.
 	quietPeriods, minQuiet = 10, time.Minute
 )
 

@@ -23,8 +23,8 @@ func (top *Topology) Layout(mergers []view.Node) (layout view.Layout) {
 	return layout
 }
 
-// Outdated reports whether a new layout of the usable mergers would do better than l.
-// A merger is leaving when it is drained or forgotten. One that is neither is down, and may return.
+// Outdated reports whether a new layout of the usable mergers would do better than l. A merger is leaving when it
+// is drained or forgotten. A merger that is neither usable nor leaving is down, and may return.
 func (top *Topology) Outdated(l view.Layout, usable []view.Node, leaving func(merger string) bool) bool {
 	if len(usable) == 0 {
 		return false

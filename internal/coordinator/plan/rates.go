@@ -16,6 +16,7 @@ const (
 	ratePeriods         = 3
 )
 
+// shardRates averages each shard's readings a second, over the last few periods.
 type shardRates struct {
 	began   time.Duration // the present period
 	samples int           // in it

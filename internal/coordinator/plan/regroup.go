@@ -40,7 +40,7 @@ type Grouping struct {
 	Reason string
 }
 
-// A WantedGroup is one of them.
+// A WantedGroup is one of the groups that the planner wants.
 type WantedGroup struct {
 	ID     city.GroupID
 	Shards []city.ShardID // in order

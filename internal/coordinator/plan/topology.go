@@ -68,7 +68,7 @@ func NewTopology(c *city.City) *Topology {
 	return top
 }
 
-// site returns a station's site. One that is not in the city file is nobody's neighbour.
+// site returns a station's site. A station that is not in the city file is nobody's neighbour.
 func (top *Topology) site(id city.StationID) *site {
 	s := top.sites[id]
 	if s == nil {

@@ -39,7 +39,7 @@ type interests struct {
 	groupRows, nodeRows []byte            // likewise
 }
 
-// A vertex is a station, and the shard and the group with the same id. Any may be missing from the view.
+// A vertex is a station, and the shard and the group with the same id. Any of the three may be missing from the view.
 type vertex struct {
 	id          city.StationID
 	name        string

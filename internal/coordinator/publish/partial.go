@@ -80,7 +80,7 @@ func (p *Publisher) advancePartial(now node.Now) (wake time.Duration) {
 	return never
 }
 
-// sendPartial brings a station up to date. One that cannot be sent to now is queued again by its next heartbeat.
+// sendPartial brings a station up to date. A station that cannot be sent to now is queued again by its next heartbeat.
 func (p *Publisher) sendPartial(now node.Now, m *recipient) {
 	m.queued = false
 	d := &m.delivery

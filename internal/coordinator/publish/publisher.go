@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// An update with this many rows is encoded and compressed in the background. One of this many bytes counts as large.
+	// An update with largeRows rows is encoded and compressed in the background. An update of largeBytes counts as large.
 	largeRows  = 64
 	largeBytes = 32 << 10
 	// Limits on the large updates that are in flight at once.

@@ -40,6 +40,7 @@ type segment struct {
 	summaries []summary // until it is in the index
 }
 
+// An entry is what the log keeps unpacked about one change of a query.
 type entry struct {
 	revision  int64
 	died      int64 // the revision from which it is not needed, or 0

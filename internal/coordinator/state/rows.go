@@ -101,6 +101,7 @@ type key interface {
 	string | int64 | city.StationID | grid.Cell
 }
 
+// keyed is the table of a topic whose rows are a map in the view.
 type keyed[K key, V any] struct {
 	changes func(*view.Update) *view.Changes[K, V]
 	rows    func(*view.View) map[K]V
@@ -241,7 +242,7 @@ func splitRow(row etcd.Row) (revision int64, value []byte, err error) {
 // TokenPrefix begins the key of every stored row that holds a token.
 var TokenPrefix = rowKey(TokenTopic, "")
 
-// TokensIn decodes those rows. One that is unreadable grants no access.
+// TokensIn decodes the rows of tokens. An unreadable row grants no access.
 func TokensIn(rows []etcd.Row) (records map[string][]byte) {
 	var u view.Update
 	for _, row := range rows {

@@ -227,7 +227,7 @@ func (s State) Unwatched(atMS int64) State {
 	return State{CreatedMS: s.CreatedMS, EndMS: max(atMS, s.EndMS), FirstKey: s.FirstKey, reason: notWatched}
 }
 
-// ShownAs returns the state with the name of another that has no episode. No later step depends on that.
+// ShownAs returns the state, changed to display under the same name as another state that has no episode. No later step depends on the changed fields.
 func (s State) ShownAs(other *State) State {
 	s.Last, s.NoVerdict = other.Last, other.NoVerdict
 	return s

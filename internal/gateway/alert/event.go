@@ -23,7 +23,7 @@ func SubjectOf(p gateway.Place) Subject {
 	return Subject{Query: p.Query.ID, Segment: p.SegmentID(), Name: p.Name(), Labels: p.Labels()}
 }
 
-// Key tells the subjects of one rule apart. That of a query is its id.
+// Key tells the subjects of one rule apart. A query's key is its id.
 func (s *Subject) Key() string {
 	if s.Segment == "" {
 		return s.Query

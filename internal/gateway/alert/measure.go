@@ -13,7 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/roads/travel"
 )
 
-// A mean and a reading are rounded by at most so many metres a second.
+// The most by which a mean and a reading are rounded, in metres a second.
 const meanRounding, speedRounding = 0.0005, 0.005
 
 // measure returns the percentile, mean or share that the rule is on, with the band that holds its exact value. A share is

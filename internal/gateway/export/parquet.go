@@ -32,6 +32,7 @@ const (
 
 var compression = parquet.Compression(&zstd.Codec{Level: zstd.SpeedFastest})
 
+// A parquetWriter writes rows of answers to a Parquet file, a batch of columns at a time.
 type parquetWriter struct {
 	file    *parquet.GenericWriter[row]
 	batch   [width][]parquet.Value

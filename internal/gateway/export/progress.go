@@ -34,7 +34,7 @@ type doubtful struct {
 // doubts has the doubtful answers by query. Their windows are fetched again.
 type doubts map[string]doubtful
 
-// ProgressAfter returns that of a recording which has only whole answers, given the last of each query.
+// ProgressAfter returns the progress of a recording which has only whole answers, given each query's last answer.
 func ProgressAfter(last []api.Answer) Progress {
 	p := Progress{LastEndMS: map[string]int64{}, doubtful: doubts{}}
 	for _, a := range last {

@@ -187,7 +187,7 @@ func (b *backend) leastCount(ctx context.Context) uint64 {
 	return b.archive().MinCount
 }
 
-// checkBackfill refuses a new query whose past cannot be made. One that exists may be repeated or changed, however old it is.
+// checkBackfill refuses a new query whose past cannot be made. A query that exists may be repeated or changed, however old it is.
 func (b *backend) checkBackfill(id string, q *api.Query) error {
 	if err := checkBackfillAlone(q); err != nil || q.BackfillFromMS == 0 {
 		return err

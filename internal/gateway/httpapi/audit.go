@@ -21,6 +21,7 @@ func (h *auditHandlers) register(rs *routes) {
 	register(rs, operation{route: "GET /v1/audit", right: Administer, compress: true, id: "read-audit", summary: "List who changed what, the oldest first"}, h.read)
 }
 
+// An auditSearch is the part of a URL that filters the audit log.
 type auditSearch struct {
 	After   int64  `query:"after" minimum:"0" doc:"Only entries with a greater number."`
 	FromMS  int64  `query:"from_ms" minimum:"0" doc:"Only those from this time on."`

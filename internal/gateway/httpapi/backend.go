@@ -85,7 +85,7 @@ func inspect[T any](b *backend, f func(node.Now) T) (found T, err error) {
 // catchUp waits until the view shows every change that has been acknowledged, through any gateway.
 func (b *backend) catchUp(ctx context.Context) error { return b.catchUpWithin(ctx, catchUpTimeout) }
 
-// catchUpToWrite is catchUp for a change. That can do nothing without a leader, so it waits for one as long as its write would.
+// catchUpToWrite is catchUp for a change. A change can do nothing without a leader, so it waits for a leader as long as its write would.
 func (b *backend) catchUpToWrite(ctx context.Context) error {
 	return b.catchUpWithin(ctx, control.LeaderTimeout)
 }
@@ -134,8 +134,8 @@ func (b *backend) clusterID() (id string) {
 	return id
 }
 
-// learnTime runs until the gateway knows the cluster's time. One that starts while
-// every merger is down can learn it only from the leader, and needs it to give gaps.
+// learnTime runs until the gateway knows the cluster's time. A gateway that starts while every
+// merger is down can learn it only from the leader, and needs it to give gaps.
 func (b *backend) learnTime(ctx context.Context) {
 	for {
 		select {

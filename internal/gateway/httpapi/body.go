@@ -30,8 +30,8 @@ type bodyInTurn struct {
 // valueBytes is about what one value of a malformed body takes, since the validator keeps an error for each.
 const valueBytes = 300
 
-// limitValues refuses the body as too large once it has more values than could be decoded in some memory.
-// One that is not checked against the schema is decoded straight into its type, where only objects are large, and nulls in their place.
+// limitValues refuses the body as too large once it has more values than could be decoded in some memory. A body that is not checked
+// against the schema is decoded straight into its type, where only objects are large, and nulls in their place.
 func (b *bodyInTurn) limitValues(memory int, checked bool) {
 	b.marks, b.mostValues = "{", memory/valueBytes
 	if checked {

@@ -203,7 +203,8 @@ func (h *bottleneckHandlers) dateByHistory(ctx context.Context, n *gateway.Netwo
 	}
 }
 
-// bottleneckStepS is that of history: the shortest part of a quarter hour that has whole bins and five minutes.
+// bottleneckStepS returns the step in which history is searched for bottlenecks: the
+// shortest part of a quarter hour that has whole bins and at least five minutes.
 func bottleneckStepS(c *city.City) int64 {
 	for _, stepS := range []int{300, 450} {
 		if stepS%c.HistoryBinS == 0 {

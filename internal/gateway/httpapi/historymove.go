@@ -140,8 +140,8 @@ func (b *backend) masks(ctx context.Context) ([]api.Mask, error) {
 	return inspect(b, func(node.Now) []api.Mask { return control.MasksOf(b.View()) })
 }
 
-// carryMasks sets the earlier clusters' masks for the time before this one began, so that they can still be lifted.
-// One that no group can take hides all groups for good.
+// carryMasks sets the earlier clusters' masks for the time before this one began, so that they
+// can still be lifted. A mask that no group can take hides all groups for good.
 func (h *historyHandlers) carryMasks(ctx context.Context, t *succession.Takeover, plan *succession.Plan, masks []api.Mask) error {
 	set, err := h.backend.masks(ctx)
 	if err != nil {

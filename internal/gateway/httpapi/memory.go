@@ -76,7 +76,7 @@ func reserveStream(ctx context.Context, bytes int) error {
 	return nil
 }
 
-// neverFits reports whether so many bytes are too many for the caller even alone. The root may have as many as all queries.
+// neverFits reports whether the bytes are too many for the caller even if it were alone. The root token may use as much as all queries together.
 func neverFits(ctx context.Context, bytes int) bool {
 	r, counted := ctx.Value(reservationKey{}).(*reservation)
 	return counted && r.pool.share() > 0 && bytes > r.pool.share() && (!r.ofRoot() || bytes > *r.pool.queries)

@@ -27,6 +27,7 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 // Collector reports the gateway's own health.
 func (s *Server) Collector() prometheus.Collector { return health{s.backend, s.alerts} }
 
+// health collects the gateway's Prometheus metrics at each scrape.
 type health struct {
 	backend *backend
 	alerts  *alertHandlers

@@ -28,7 +28,7 @@ func invalid(field, format string, args ...any) error {
 	return refuse(http.StatusUnprocessableEntity, field, format, args...)
 }
 
-// asProblem gives any error a status. One without its own is the cluster's fault, and worth trying again.
+// asProblem gives any error a status. An error without a status of its own is the cluster's fault, and worth trying again.
 func asProblem(err error) error {
 	if err == nil {
 		return nil

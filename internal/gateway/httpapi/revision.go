@@ -59,7 +59,7 @@ func (b *backend) meantForArrival(ctx context.Context) context.Context {
 	return b.control.MeantForArrival(ctx, access.Arrival(ctx), beforePause)
 }
 
-// explainStale gives a request that came too late its status. One that named no revision need only be repeated.
+// explainStale gives a request that came too late its status. A request that named no revision need only be repeated.
 func explainStale(ctx context.Context, err error) error {
 	switch {
 	case !errors.Is(err, control.ErrStale):

@@ -106,7 +106,7 @@ func (rs *routes) serve(w http.ResponseWriter, r *http.Request) {
 	rs.mux.ServeHTTP(w, r)
 }
 
-// The rights that operations need. One that shows what an answer says needs Read, whatever else it needs.
+// The rights that operations need. An operation that shows what an answer says needs Read, whatever else it needs.
 const Read, Manage, Administer = access.Read, access.Manage, access.Administer
 
 // An operation is one method on one path.

@@ -79,7 +79,7 @@ func (r *ranker) fill(ranked *ranking, in *Places) error {
 	return nil
 }
 
-// survey returns every query's place. One of many queries is reused for nine times as long as its work took, up to five seconds.
+// survey returns every query's place in the rankings. A survey of many queries is reused for nine times as long as it took, up to five seconds.
 func (r *ranker) survey() ([]surveyed, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

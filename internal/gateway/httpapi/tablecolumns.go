@@ -88,7 +88,7 @@ type batchEncoder struct {
 
 type packedBuffer struct{ plain, frame []byte }
 
-// encode appends the batch of some segments, after which the window has so many more.
+// encode appends the batch of some segments. after is how many more segments the window has.
 func (e *batchEncoder) encode(out []byte, whole *gateway.Event, segments []roads.Segment, after int, mark columns.Mark, compress bool) []byte {
 	if e.batches == nil {
 		e.zstd, _ = zstd.NewWriter(nil, append(slices.Clip(zstdOptions), zstd.WithEncoderCRC(false))...) // which are valid

@@ -50,7 +50,7 @@ type LocalHours struct {
 	TZ    string `query:"tz" maxLength:"100" doc:"The IANA name of the zone of the days and hours. By default the city's, or UTC if it has none."`
 }
 
-// request returns one for the whole steps that lie between two times.
+// request returns a request for the whole steps that lie between two times.
 func (s LocalHours) request(id string, fromMS, toMS, stepS int64) (*historyRequest, error) {
 	const longestMS = 400 * 24 * 3600 * 1000
 	stepMS := 1000 * stepS

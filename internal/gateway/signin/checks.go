@@ -44,6 +44,7 @@ type timer struct {
 	record []byte
 }
 
+// A checker asks the sign-in provider whether sessions are still valid, and renews them.
 type checker struct {
 	provider *Provider
 	sessions Sessions

@@ -19,12 +19,14 @@ func NewClient(transport http.RoundTripper) *http.Client {
 	return &http.Client{Timeout: Timeout / 2, Transport: &sharedReads{next: transport, byURL: map[string]*sharedRead{}}}
 }
 
+// sharedReads is an HTTP transport that lets requests for the same URL share one response for a short time.
 type sharedReads struct {
 	next  http.RoundTripper
 	mu    sync.Mutex
 	byURL map[string]*sharedRead
 }
 
+// A sharedRead is one response that sharedReads shares.
 type sharedRead struct {
 	done     chan struct{}
 	response *http.Response

@@ -32,8 +32,8 @@ type Archive struct {
 // Folder is the archive's folder within the cluster's. Programs that read the bins beside it pass over a name like this.
 const Folder = store.ArchiveFolder
 
-// Write adds a piece: a block of all of a home's cells, up to the next multiple of the city's ArchivePiece.
-// One that lacks frames counts only where no other file has its seconds. The stations may have dropped them just because another merger had written it.
+// Write adds a piece: a block of all of a home's cells, up to the next multiple of the city's ArchivePiece. A piece that lacks frames counts only
+// where no other file has its seconds. The stations may have dropped the frames just because another merger had written the piece.
 func (a *Archive) Write(ctx context.Context, b *past.Block) error {
 	r := recorded
 	if !b.Complete() {

@@ -33,6 +33,7 @@ type index struct {
 	Notes  []cellNotes // in order
 }
 
+// A rowGroup is the index's entry for one Parquet row group, by which a reader can skip the group.
 type rowGroup struct {
 	_            struct{} `cbor:",toarray"`
 	Offset, Size int64

@@ -21,8 +21,8 @@ type fileError struct {
 func (e *fileError) Error() string { return e.path + ": " + e.err.Error() }
 func (e *fileError) Unwrap() error { return e.err }
 
-// settle turns some pieces of a home's hour, and what its day's folder has of that, into published files that do not overlap.
-// It goes around a damaged file, which it leaves in place and reports. The error matches fs.ErrNotExist if another gateway has moved a file meanwhile.
+// settle turns some pieces of a home's hour, and what its day's folder has of that hour, into published files that do not overlap. It goes around a
+// damaged file, which it leaves in place and reports. The error matches fs.ErrNotExist if another gateway has moved a file meanwhile.
 func (a *Archive) settle(ctx context.Context, hour past.Extent, pieces []file) (damage error) {
 	for unusable := map[string]bool{}; ; {
 		ofDay, err := a.listAndSweep(ctx, a.dayFolder(hour.Home, hour.From))

@@ -10,7 +10,8 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// importedSeconds have all their readings as punctual ones, so their delayed readings do not count.
+// importedSeconds are seconds that an import has replaced. The import has all their readings as
+// punctual, so delayed readings of these seconds must not be counted again.
 type importedSeconds []past.Extent
 
 func (seconds importedSeconds) has(s reading.Second) bool {
@@ -28,7 +29,8 @@ type importedBins struct {
 	starts sync.Map
 }
 
-// add leaves out a bin in which an overlap that 0.9.0 copied begins or ends, since the rest of that has its delayed readings.
+// add notes the bins that lie wholly in imported seconds. It leaves out a bin in which an overlap that
+// 0.9.0 copied begins or ends, since the rest of such a bin still has its delayed readings.
 func (b *importedBins) add(seconds importedSeconds) {
 	for _, e := range seconds {
 		for start := (e.From + b.length - 1) / b.length * b.length; start+b.length <= e.To; start += b.length {
@@ -37,8 +39,8 @@ func (b *importedBins) add(seconds importedSeconds) {
 	}
 }
 
-// withoutAdditions leaves each of those bins one row. History may have rows of it that the cluster recorded itself:
-// their additions would count readings twice, and an empty addition would make their first row pass for whole.
+// withoutAdditions leaves each imported bin a single row. History may have rows of the bin that the cluster recorded itself.
+// Their additions would count readings twice, and an empty addition would make their first row pass for whole.
 func (b *importedBins) withoutAdditions(rows []history.Bin) []history.Bin {
 	kept := rows[:0]
 	for _, row := range rows {

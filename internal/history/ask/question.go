@@ -42,7 +42,7 @@ type Question struct {
 	Period Period
 	// Partial leaves out each station's bins that lack anything, and counts them as not observed.
 	Partial bool
-	// Segments, if set, take the place of the query's area. One that has no thresholds then has each segment's limit.
+	// Segments, if set, take the place of the query's area. A query without thresholds then gets each segment's limit as its threshold.
 	Segments *Segments
 }
 
@@ -110,6 +110,7 @@ const openSteps = 256
 // rounding is more than the error of a sum of shares.
 const rounding = 1e-9
 
+// answering is the state of answering one Question.
 type answering struct {
 	*Source
 	Question

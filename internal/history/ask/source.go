@@ -94,7 +94,7 @@ type selection[B comparable] struct {
 	binning  pane.Binning[B]
 	// selectsAny reports whether the binning may select any second from one up to another.
 	selectsAny func(from, to reading.Second) bool
-	batch      reading.Second // so many seconds of arrival at most are counted between two calls of passed
+	batch      reading.Second // the most seconds of arrival that are counted between two calls of passed
 
 	take   func(city.StationID, *pane.Tally[B]) // is given each home's part of each hour, one at a time
 	passed func(arrival reading.Second)         // all before it has been taken

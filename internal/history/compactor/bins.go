@@ -13,7 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// changeKey is that of a record with the last minute in which a request has changed old days. The request's gateway may not be the compactor's.
+// changeKey is the key of a record with the last minute in which a request has changed old days. The request's gateway may not be the compactor's.
 const changeKey = "history/changed"
 
 // NoteChange has the old days compacted soon. If it fails, that takes some hours.

@@ -32,7 +32,7 @@ type Pace struct {
 	Span reading.Second // of the archive, that is tidied and mended at a time; a divisor of an hour and a multiple of the bin
 }
 
-// UsualPace is that of a real gateway. A bucket charges for each listing, so little is done often.
+// UsualPace is the pace of a real gateway. A bucket charges for each listing, so little is done often.
 var UsualPace = Pace{Release: time.Second, Masks: 30 * time.Second, Bins: 5 * time.Minute, Settle: time.Minute, Archive: time.Minute, Span: 3600}
 
 const (

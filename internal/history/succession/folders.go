@@ -36,6 +36,7 @@ func Through(s store.Store, c *view.Cluster) store.Store {
 	return &folders{Store: s, own: c.ID, earlier: c.Succession.Earlier}
 }
 
+// folders is a view of the store in which a cluster's own folder also shows the files of the earlier clusters that it continues.
 type folders struct {
 	store.Store
 	own     string

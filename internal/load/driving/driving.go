@@ -47,6 +47,7 @@ type fleet struct {
 	crowd    *load.Stadium // if set, the vehicles are out only during its surge, and crawl
 }
 
+// A vehicle is one simulated vehicle. along is its position on its segment.
 type vehicle struct {
 	id               uint64
 	class            reading.Class

@@ -7,7 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A laneRing is a lane's vehicles, one at each position. One that leaves by the lane's end comes back at its start.
+// A laneRing is a lane's vehicles, one at each position. A vehicle that leaves by the lane's end comes back at its start.
 type laneRing struct {
 	first     uint64 // the number of its first vehicle
 	positions uint32

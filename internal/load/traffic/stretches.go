@@ -30,7 +30,7 @@ func (m *Model) StreetQuery(n int, mix Mix) Query {
 	return q
 }
 
-// stretch returns the centre line of so many metres of some street, or all of a street that is shorter.
+// stretch returns the centre line of length metres of some street, or all of a street that is shorter.
 func (m *Model) stretch(length float64, random *rand.Rand) []place {
 	// A place that is drawn for a street counts only if the street is that long, so long streets are chosen more often.
 	step := segmentLength * m.plane.spacing

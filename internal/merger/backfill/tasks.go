@@ -31,7 +31,7 @@ type crowdKey struct{ from, to, cadence reading.Second }
 // minCrowding is how many requests must come at once for them to form crowds.
 const minCrowding = 512
 
-// query returns one that stands for all.
+// query returns one of the task's queries, which stands for all of them.
 func (t *task) query() *query.State { return t.queries[0] }
 
 // end returns the second after the newest that is left to do.

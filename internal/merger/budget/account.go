@@ -57,13 +57,13 @@ const (
 )
 
 const (
-	// NewcomerSeconds is how long a query must have been served before it is established. One that grows ranks lower for as long.
+	// NewcomerSeconds is how long a query must have been served before it is established. A query that grows ranks lower for as long.
 	NewcomerSeconds = 15
 	// inheritedSeconds is time enough after a start for the queries to fill their windows, and to become established.
 	inheritedSeconds = 300
 )
 
-// OriginOf returns that of a query which has some age when it is admitted. An initial one was in the view at the merger's start.
+// OriginOf returns the origin of a query, given its age when it is admitted. An initial query was in the view at the merger's start.
 func OriginOf(initial bool, ageMS int64) Origin {
 	switch {
 	case !initial:

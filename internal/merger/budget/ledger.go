@@ -57,8 +57,8 @@ type entry struct {
 // enter adds an account as it is now.
 func (l *ledger) enter(a *Account, inherited bool) {
 	a.booked = entry{load: a.demand(), lasting: a.lasting, class: a.class, service: a.service, served: a.class != finished && !a.unsure(), inherited: inherited, handedOver: a.handedOver}
-	// No suspension frees a second layout's fixed bytes, so counting them would only stop the layout that answers.
-	// Part of them is shared with that, and the rest comes out of the room for garbage until it is retired.
+	// No suspension frees a second layout's fixed bytes, so counting them would only stop the layout that answers. Part of them
+	// is shared with that layout, and the rest comes out of the room for garbage until a layout is retired.
 	if !a.redundant {
 		a.booked.fixed, a.booked.taken = a.fixed, a.fixed
 	} else {

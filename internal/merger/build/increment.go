@@ -59,7 +59,7 @@ type Increment struct {
 	whole   *progress // shared with the increments that have its other queries
 }
 
-// A lackingSecond is one from which something was missing when the increment was taken.
+// A lackingSecond is a second from which something was missing when the increment was taken.
 type lackingSecond struct {
 	second reading.Second
 	*coverage.Coverage

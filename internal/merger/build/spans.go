@@ -17,7 +17,8 @@ import (
 const FinalSeconds = 4
 
 const (
-	// A span is built for up to this many neighbours at a time, with about so many bytes of its readings, which the job copies.
+	// A span is built for between fewNeighbours and neighbours neighbouring queries at a
+	// time, with about neighbourBytes of its readings, which the job copies.
 	fewNeighbours, neighbours, neighbourBytes = 32, jobQueries, 8 << 20
 	// usualSpan is taken as what a span of a small query needs, so that no job has to look at the query's account.
 	usualSpan = time.Millisecond

@@ -53,6 +53,7 @@ type Fetcher struct {
 	skipped    map[string]time.Duration // former members, and until when each is skipped
 }
 
+// A group is what the fetcher knows of one group of stations: where its frames come from, and its queues of requests.
 type group struct {
 	id              city.StationID
 	members         []city.StationID
@@ -166,7 +167,8 @@ func (f *Fetcher) Silent(now node.Now, id city.StationID) bool {
 	return g != nil && g.subscribed && now.Mono-g.lastDelivery > silence
 }
 
-// MayReply reports whether a fetch from a group is worth waiting for. One that is not subscribed to, such as a former borrower, shows its silence only by its fetches.
+// MayReply reports whether a fetch from a group is worth waiting for. A group that is not
+// subscribed to, such as a former borrower, shows its silence only by its fetches.
 func (f *Fetcher) MayReply(now node.Now, id city.StationID) bool {
 	if g := f.groups[id]; g != nil && !g.subscribed {
 		return g.unanswered < city.GroupSize

@@ -74,8 +74,8 @@ func (f *Fetcher) mayStillCome(now node.Now, g *group, s reading.Second) bool {
 	return now.Mono < g.waitsUntil || now.Mono-g.lastDelivery <= silence+f.partnersTurn(g, Live) || f.mayBeQueued(now, g, s)
 }
 
-// mayBeQueued reports whether frames that are no newer are still coming across a narrow link.
-// That is the first sign that it has narrowed further: the stations say so only seconds later, and from the back of its queue.
+// mayBeQueued reports whether frames that are no newer are still coming across a narrow link. Such frames are the first sign that
+// the link has narrowed further: the stations say so only seconds later, and from the back of the link's queue.
 func (f *Fetcher) mayBeQueued(now node.Now, g *group, s reading.Second) bool {
 	return g.narrow() && f.arriving <= s && now.Mono-f.arrivedAt < drainGap && now.Mono-g.lastDelivery < lostAfter
 }

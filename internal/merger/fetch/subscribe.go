@@ -29,6 +29,7 @@ type subscriptions struct {
 	stale   bool // members no longer reflects the groups
 }
 
+// A member is a station to which the merger subscribes, with the groups whose frames it wants from that station.
 type member struct {
 	name      string
 	groups    []*group

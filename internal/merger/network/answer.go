@@ -42,7 +42,7 @@ func (t *Territory) holes(one *series, start, end, cutoff reading.Second) iter.S
 	}
 }
 
-// addHoles notes what is missing. Each of a hole's seconds counts for so much.
+// addHoles notes what is missing. Each of a hole's seconds counts for weight.
 func addHoles(conditions *tally.Conditions, c *city.City, homes ownership.Homes, holes []hole, weight float64) {
 	for _, h := range holes {
 		missing := tally.CellFacts{Missing: float64(h.seconds) * weight, Stations: h.groups}

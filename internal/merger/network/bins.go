@@ -114,7 +114,7 @@ func (t *Territory) binIfCounted(q *query, l *ledger) {
 	q.binning = k
 }
 
-// extent returns that of a bin which lacks readings of some shards, and whether it has any segments that the store may lack.
+// extent returns the Extent of a bin which lacks readings of some shards, and whether the bin has any segments that the store may lack.
 func (q *query) extent(lacking []city.ShardID) (_ history.Extent, useful bool) {
 	switch whole := q.remake == nil || q.remake.near == nil; {
 	case whole && lacking == nil:

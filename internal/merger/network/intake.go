@@ -79,6 +79,7 @@ const (
 	lanes
 )
 
+// A shard is the state of reading one shard's blocks for the territory's series.
 type shard struct {
 	id     city.ShardID
 	series []*series      // that need it; replaced, and never changed

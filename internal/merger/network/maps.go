@@ -30,6 +30,7 @@ type Maps struct {
 	loading  bool // one at a time, since indexing takes several times the memory of the result
 }
 
+// A version is one version of a network, loaded or being loaded.
 type version struct {
 	atlas            *tally.Atlas
 	err              error

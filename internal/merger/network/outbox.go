@@ -35,6 +35,7 @@ type keptPiece struct {
 	made             time.Duration
 }
 
+// A subscriber is a gateway that is sent the pieces of tables.
 type subscriber struct {
 	gateway string
 	run     uint64

@@ -182,7 +182,7 @@ func (t *Territory) admit(now node.Now, redundant bool) {
 	}
 }
 
-// newQueries returns one for each row that has none, unless its network has yet to reach the view.
+// newQueries returns a new query for each row that has no query yet, unless the row's network has yet to reach the view.
 func (t *Territory) newQueries() (added []*query) {
 	if !t.changed {
 		return nil
@@ -269,7 +269,7 @@ func (t *Territory) regionOf(now node.Now, q *query, version string) *tally.Regi
 	return whole
 }
 
-// workOut returns one of some regions, which is nil while it is being made in the background.
+// workOut returns the region of a version from regions, and starts to make it if needed. The region is nil while it is being made in the background.
 func (t *Territory) workOut(regions map[string]*tally.Region, version string, work func() *tally.Region) *tally.Region {
 	region, begun := regions[version]
 	if !begun {

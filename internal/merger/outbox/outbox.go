@@ -48,6 +48,7 @@ type Outbox struct {
 	trace       *trace.Trace // of the answers that are being added
 }
 
+// A batch is answers that were sent together, and are kept for replay.
 type batch struct {
 	made    time.Duration
 	newest  reading.Second

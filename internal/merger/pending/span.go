@@ -83,7 +83,7 @@ func (p *Span) To() reading.Second { return p.From + reading.Second(len(p.Second
 // Whole reports whether the span is all of its queries' step. If not, its panes will be merged with others.
 func (p *Span) Whole() bool { return p.whole }
 
-// Coverage is that of the first second, which is all that a live span has.
+// Coverage returns the coverage of the first second, which is a live span's only second.
 func (p *Span) Coverage() *coverage.Coverage { return p.Seconds[0].Coverage }
 
 // NeededBy reports whether a query needs the span.
@@ -103,7 +103,7 @@ func (p *Span) Hold(queries []*query.State) {
 	p.Queries, p.held, p.due = queries, true, p.opened+MaxHold
 }
 
-// A Second is one of a span's. It is a fetch.Request.
+// A Second is one second of a Span. It is a fetch.Request.
 type Second struct {
 	Coverage *coverage.Coverage
 

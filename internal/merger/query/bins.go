@@ -152,7 +152,7 @@ func (q *State) binArrived() {
 	b.arrived = b.arrived[:0]
 }
 
-// delayedPart returns one that stays valid until the next call.
+// delayedPart finds or adds the part for a bin of arrival and a bin. The result stays valid until the next call.
 func (b *binning) delayedPart(arrival, start reading.Second) *delayedPart {
 	i := sort.Search(len(b.delayed), func(i int) bool {
 		return b.delayed[i].arrival > arrival || b.delayed[i].arrival == arrival && b.delayed[i].start <= start

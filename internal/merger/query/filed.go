@@ -120,7 +120,7 @@ func (q *State) Filing(first reading.Second, how FilingMode) pane.Filing {
 // A FilingMode is what Filing needs of the state that changes. The zero value suits any query that has never been opened.
 type FilingMode struct{ open, dense bool }
 
-// FilingMode returns that for a second of arrival.
+// FilingMode returns how the delayed readings of a second of arrival are filed.
 func (q *State) FilingMode(arrival reading.Second) FilingMode {
 	return FilingMode{q.IsOpen(arrival), q.sum.Totals().Count > pane.MostCohortedPerSecond*uint64(q.Window)}
 }

@@ -47,7 +47,7 @@ func (q *State) openTotals(s reading.Second) sketch.Totals {
 	return q.open.store.Count(q.Compiled, q.open.outline, q.openOf(s))
 }
 
-// findExtent returns that of the next window, whose open readings must all be in the sum.
+// findExtent returns the openExtent of the next window, whose open readings must all be in the sum.
 func (q *State) findExtent() *openExtent {
 	o := q.open
 	x := &o.extent

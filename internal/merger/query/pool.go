@@ -59,7 +59,7 @@ func (pool *panePool) release(p sketch.Pane) {
 	}
 }
 
-// shareOf returns the part of the pool's memory that is due to a query which holds panes of so many bytes.
+// shareOf returns the part of the pool's memory that is due to a query which holds held bytes of panes.
 func (pool *panePool) shareOf(held int) int {
 	if pool == nil || held == 0 {
 		return held

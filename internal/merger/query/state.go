@@ -2,6 +2,14 @@
 //
 // It does not know where panes come from, or what time it is. Different States share nothing that changes
 // but a pool of panes, which has a lock, so they may be updated and answered in parallel.
+//
+// A window is a running sum of panes, one for each second or step. A query whose area reaches into other territories has a [Part] for each.
+// These words describe delayed readings, which arrive after their own second's seal:
+//
+//   - A young reading is at most pane.SettleAge seconds late, and any other is old.
+//   - A filed reading is held in a pane under its own second (filed.go).
+//   - An open reading is held only as an exact count in the window's sum, which is cheaper where many arrive (open.go).
+//   - A second is settled once all its young readings have arrived, and one pane has replaced them.
 package query
 
 import (

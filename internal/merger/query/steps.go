@@ -8,7 +8,7 @@ import (
 // A query that is refreshed seldom has no use for single seconds. Its windows, cut-offs and bins all begin and end at multiples of its step, so
 // it is built for many seconds at a time, and keeps one pane for each step. Nothing touches it in between.
 //
-// The pane of several seconds is kept as that of the first. This is right for any range that no window or bin divides.
+// The pane of several seconds is kept under the first second. This is right for any range that no window or bin divides.
 
 // chooseStep is called once. Large areas share tiles that are made for each second, and territories exchange single seconds.
 func (q *State) chooseStep(territories int) {

@@ -54,6 +54,7 @@ type ArchiverConfig struct {
 	Follows func(node.Now) bool // whether this is the second merger of a pair, and the first is alive
 }
 
+// A piece is one home's readings of a short time, on their way into one file of the archive.
 type piece struct {
 	past.Extent
 	busy   bool // it is being read or written

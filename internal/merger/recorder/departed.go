@@ -46,7 +46,7 @@ func (r *Recorder) Leave(q *query.State, newest reading.Second) {
 }
 
 func (r *Recorder) keepDeparted(d departed) {
-	if known, ok := r.departed[d.Key]; ok { // That may share its row with the view.
+	if known, ok := r.departed[d.Key]; ok { // The known query may share its row with the view.
 		d.Query, d.end = known.Query, max(d.end, known.end)
 	}
 	r.departed[d.Key] = d

@@ -46,7 +46,7 @@ func (r *Recorder) GivenUp() (all []wire.GivenUp) {
 	return all
 }
 
-// isExcused reports whether the backlog may pass a missing row. What the archive has, gateways make from that.
+// isExcused reports whether the backlog may pass a missing row. If the archive has the row's readings, gateways make the row from the archive.
 func (r *Recorder) isExcused(e *expected, arrival reading.Second) bool {
 	return arrival < r.givingUp.notedTo[e.firstKey] || r.View.Cluster.Archives(arrival) && r.isOverrun(e.key)
 }

@@ -202,7 +202,7 @@ func (r *Recorder) startJob() {
 	}
 }
 
-// newJob returns one that writes some batches, and all that has been remade.
+// newJob returns a job that writes some batches, and all that has been remade.
 func (r *Recorder) newJob(batches []batch) *job {
 	j := &job{batches: slices.Clone(batches), remade: slices.Concat(r.usual.remade, r.slow.remade)}
 	for _, l := range r.lanes() {

@@ -71,6 +71,7 @@ type Sketched struct {
 	*form.Part
 }
 
+// A job is a Request whose frames are being collected.
 type job struct {
 	Request
 	city       *city.City

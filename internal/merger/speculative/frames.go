@@ -19,6 +19,7 @@ import (
 // Frames holds each group's latest speculative frame.
 type Frames map[city.StationID]checksummed
 
+// A checksummed is a speculative frame with the checksum by which its confirmation names it.
 type checksummed struct {
 	*form.Frame
 	sum uint64

@@ -108,7 +108,8 @@ func jackknife(weights, sums *[reading.NumCohorts]float64) (mean, deviation floa
 	return mean, math.Sqrt(squares * (groups - 1) / groups)
 }
 
-// studentT approximates the 95th percentile of Student's distribution for so many vehicles. The cohorts give at most 14 degrees of freedom.
+// studentT approximates the 95th percentile of Student's distribution for an effective
+// number of vehicles. The cohorts give at most 14 degrees of freedom.
 func studentT(effective float64) float64 {
 	freedom := min(max(effective-1, 1), reading.NumCohorts-1)
 	return 1.645 + 1.52/freedom + 1.42/(freedom*freedom) + 1.73/(freedom*freedom*freedom*freedom)

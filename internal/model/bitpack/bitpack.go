@@ -196,7 +196,7 @@ func (r *Reader) Column(values []uint32) {
 	}
 }
 
-// SkipColumns passes the columns that hold so many values, MaxLen in each but the last.
+// SkipColumns skips the columns that hold the given number of values, MaxLen in each but the last.
 func (r *Reader) SkipColumns(values int) {
 	for ; values > 0 && r.Err == nil; values -= MaxLen {
 		first := r.Byte()

@@ -75,6 +75,7 @@ func (c *numbers[T]) load(d arrow.ArrayData) {
 }
 func (c *numbers[T]) reset() { c.bitmap.reset(); c.values = c.values[:0] }
 
+// flags is an Arrow column of booleans that may be null.
 type flags struct {
 	present, values bitmap
 	n               int
@@ -106,6 +107,7 @@ func (o *offsets) reset()                   { *o = append((*o)[:0], 0) }
 func (o offsets) rows() int                 { return len(o) - 1 }
 func (o offsets) span(i int) (first, n int) { return int(o[i]), int(o[i+1] - o[i]) }
 
+// texts is an Arrow column of strings that may be null.
 type texts struct {
 	present bitmap
 	offsets

@@ -26,7 +26,7 @@ func (c *Client) ReadAudit(ctx context.Context, start AuditStart) (entries []api
 	return entries, reply.AuditDropped, err
 }
 
-// AuditDueKey is that of a record which exists while a request with StoredAudit would get entries.
+// AuditDueKey is the key of a record which exists while a request with StoredAudit would get entries.
 const AuditDueKey = "audit/due"
 
 // DecodeAudit reads entries in CBOR, one after another.

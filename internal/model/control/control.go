@@ -45,14 +45,14 @@ type Origin struct {
 	Cluster string `cbor:",omitempty"`
 	// Seen is a revision from before the request was sent. A write to a row that has changed since gets a reply that is Stale.
 	Seen int64 `cbor:",omitempty"`
-	// Token is that of the user for whom a gateway writes. The gateway may not have heard that it is revoked.
+	// Token is the token of the user for whom a gateway writes. The gateway may not have heard that it is revoked.
 	Token Token `cbor:",omitzero"`
 }
 
 // A Token is a token's name and the digest of its secret. Without a digest, it only says in whose name the gateway acts.
 type Token struct{ Name, Digest string }
 
-// A Request has one field set, beside its Origin. One with none asks only for the leader's revision.
+// A Request has one field set, beside its Origin. A request with no field set asks only for the leader's revision.
 type Request struct {
 	Origin Origin `cbor:",omitzero"`
 

@@ -76,7 +76,7 @@ type Version uint8
 // Sparse frames leave out the shares of empty cells, and their readings have cohorts.
 const Sparse Version = 1
 
-// VersionIn returns that of the epochs which begin in a cluster version. When it rises, every group hands over to a new epoch.
+// VersionIn returns the Version of the epochs which begin in a cluster version. When it rises, every group hands over to a new epoch.
 func VersionIn(version.Cluster) Version { return Sparse }
 
 // Ceilings bound an epoch's mark. The mark never passes Long, and passes Short only as far as every member has synced a note.
@@ -138,7 +138,7 @@ type Epoch struct {
 	// Lost tells the archive not to wait for the close, since all the evidence is in and does not allow one. New evidence undoes it.
 	Lost bool `cbor:",omitempty"`
 
-	// Reaches let its writers log old readings. One is added only while the epoch is not Frozen.
+	// Reaches let its writers log old readings. A Reach is added only while the epoch is not Frozen.
 	Reaches []Reach `cbor:",omitempty"`
 	// Oldest, if it is not 0, is the oldest second of which a reading may have arrived after the record.
 	Oldest reading.Second `cbor:",omitempty"`

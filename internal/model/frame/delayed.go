@@ -30,7 +30,7 @@ func (f *Frame) AllShares(yield func(*Share) bool) {
 
 func badAge(age uint16) bool { return age == 0 || reading.Second(age) > schedule.MaxDelay }
 
-// An AgedShare is what was shed of the readings of the second that is so much older than the frame.
+// An AgedShare is what was shed of the readings of the second that is Age seconds older than the frame.
 type AgedShare struct {
 	_       struct{} `cbor:",toarray"`
 	Age     uint16

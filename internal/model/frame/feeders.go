@@ -25,7 +25,7 @@ type Feed struct {
 	Shard   city.ShardID // or AllShards
 }
 
-// AllShards stands for all of a group's.
+// AllShards stands for all of a group's shards.
 const AllShards city.ShardID = -1
 
 // Compare orders feeds by station, and then by shard.
@@ -89,7 +89,7 @@ func (f *Feeders) SetFeedIDs(ids []city.StationID) {
 
 const feedersHeaderSize = 8
 
-// append adds the encoding to b: the two lists' lengths, and their ids. Each takes four bytes.
+// append adds the encoding to b: the lengths of Silent and Watched, and then their ids. Each number takes four bytes.
 func (f *Feeders) append(b []byte) []byte {
 	b = le.AppendUint32(le.AppendUint32(b, uint32(len(f.Silent))), uint32(len(f.Watched)))
 	for _, id := range slices.Concat(f.Silent, f.Watched) {

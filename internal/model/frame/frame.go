@@ -329,7 +329,7 @@ func openSome(b []byte, buffer *shareBuffer, cells Spans) (_ Frame, trailer []by
 	}
 	columns := rows[rowSize*(shares+transfers):]
 	if room := min(shares, 2*cells.Len()); *buffer == nil || cap(*buffer) < room {
-		*buffer = make(shareBuffer, room+cap(*buffer)/8) // One that is used again gets room for a fuller frame.
+		*buffer = make(shareBuffer, room+cap(*buffer)/8) // A buffer that is used again gets room for a fuller frame.
 	}
 	*buffer = (*buffer)[:0]
 	punctual, wanted, delayed := 0, cells, false

@@ -181,7 +181,7 @@ func (s *Share) With(more *Share) Share {
 	return sum
 }
 
-// withRoom returns an empty share of the same slots, with room for so many readings and a shape's attributes and tags.
+// withRoom returns an empty share of the same slots, with room for n readings and a shape's attributes and tags.
 func (s *Share) withRoom(n int, sh shape) Share {
 	room := make([]byte, 3*2*n)
 	empty := Share{Cell: s.Cell, Slots: s.Slots, Speeds: column[reading.Speed](room, n)[:0], X: column[uint16](room[2*n:], n)[:0], Y: column[uint16](room[4*n:], n)[:0]}

@@ -22,6 +22,7 @@ const (
 // A Selector is conditions that a query's labels must all meet. The nil Selector matches every query.
 type Selector []condition
 
+// A condition requires a label to have one of some values or, if negated, none of them.
 type condition struct {
 	name    string
 	values  []string // sorted

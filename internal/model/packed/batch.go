@@ -1,4 +1,7 @@
 // Package packed is the compact form in which readings travel between stations, and lie in logs and ledgers.
+//
+// A [Batch] is a header and then rows of a fixed size, each with one [Record]. The header names a second and a [Block] of cells,
+// which the rows therefore need not repeat. For a log, an [Encoder] compresses batches further, against each vehicle's previous record (dictionary.go).
 package packed
 
 import (

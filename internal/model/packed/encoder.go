@@ -276,7 +276,8 @@ func repeats[R row](j *job, l *latest, before []R, r *R) bool {
 	return false
 }
 
-// isLatest reports whether a row is the same as its vehicle's latest. That may be of an earlier second if a row before it is the vehicle's too.
+// isLatest reports whether a row is the same as its vehicle's latest record. That record may
+// be from an earlier second if a row before this one is the vehicle's too.
 func isLatest[R row](j *job, l *latest, before []R, r *R) bool {
 	east, north := j.positionOf(fieldsOf(r))
 	return (len(before) == 0 || vehicleOf(&before[len(before)-1]) != vehicleOf(r)) &&

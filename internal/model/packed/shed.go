@@ -28,7 +28,7 @@ type Witness struct {
 	Vehicle, Fields uint64 // as in a Record, without the speed
 }
 
-// Record returns one that is the Same as the reading.
+// Record returns a record that is the Same as the reading.
 func (w Witness) Record() Record { return Record{Vehicle: w.Vehicle, Fields: w.Fields} }
 
 func (w Witness) fingerprint() uint64 {

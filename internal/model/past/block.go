@@ -83,7 +83,7 @@ func (c *Cell) Key() Key { return Key{c.Cell, c.Tag, c.MayRepeat} }
 // With returns the Cell that has a key and some rows.
 func (k Key) With(rows Rows) Cell { return Cell{k.Cell, rows, k.Tag, k.MayRepeat} }
 
-// Compare orders keys by cell, and then by tag. One that may repeat comes after its like.
+// Compare orders keys by cell, and then by tag. A key with MayRepeat comes after the same key without it.
 func (k Key) Compare(other Key) int {
 	order := cmp.Or(cmp.Compare(k.Cell, other.Cell), cmp.Compare(k.Tag, other.Tag))
 	switch {

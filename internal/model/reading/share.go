@@ -3,7 +3,7 @@ package reading
 // A Share is a fraction of all vehicles or readings, in 255ths. It has nothing to do with a frame's shares.
 type Share uint8
 
-// Whole is all of them.
+// Whole is the share that includes every vehicle.
 const Whole Share = 255
 
 // ShareOf returns the share that part is of total. It is rounded up, so that only nothing is 0.

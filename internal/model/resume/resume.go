@@ -33,9 +33,8 @@ type Position struct {
 // windows that have been read. One that was not may be another query, of that cluster, so the gateway says where it begins.
 func (p *Position) Advance(a *api.Answer) bool { return p.advance(a, true) }
 
-// AdvanceUnstated is Advance for a stream whose gateway was not told the position. One that is behind
-// then holds nothing back, so every smaller generation counts as read before. Nor does it know with which gap
-// the query has left the stream, so it may repeat those windows in a later generation.
+// AdvanceUnstated is Advance for a stream whose gateway was not told the position. A gateway that is behind then holds nothing back, so every smaller
+// generation counts as read before. Nor does it know with which gap the query has left the stream, so it may repeat those windows in a later generation.
 func (p *Position) AdvanceUnstated(a *api.Answer) bool { return p.advance(a, false) }
 
 // Trim reports whether an answer has a window that ends after a time, and cuts the others from a gap.

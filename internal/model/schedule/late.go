@@ -13,7 +13,7 @@ import (
 // Late returns the city's late_s, which is the longest that any second has.
 func (s Schedule) Late() reading.Second { return s.LateOf(math.MaxInt64) }
 
-// Lengths returns the grace and, if the city has a late_s, the two together.
+// Lengths returns the grace and, if the city has a late_s, the grace plus late_s.
 func (s Schedule) Lengths() []time.Duration {
 	return slices.Compact([]time.Duration{s.First(), s.Longest()})
 }
@@ -45,7 +45,7 @@ func (s Schedule) OldestTaken(arrival reading.Second) reading.Second {
 // CountedFrom returns the first cut-off that counts the readings of a second of arrival.
 func (s Schedule) CountedFrom(arrival reading.Second) int64 { return s.SealTime(arrival) }
 
-// Raised returns a schedule in which the seconds from some second on have a longer late_s. One that is not longer changes nothing.
+// Raised returns a schedule in which the seconds from a given second on have a longer late_s. A late_s that is not longer changes nothing.
 func (s Schedule) Raised(late, from reading.Second) Schedule {
 	if late > s.Late() {
 		s.later = append(slices.Clip(s.later), Grace{late, from})

@@ -25,8 +25,8 @@ func (l *Lateness) Merge(other Lateness) { l.LateAgeMS = max(l.LateAgeMS, other.
 // usualLate are the values that are proposed. They are round and far apart, so that one raise is enough.
 var usualLate = [...]time.Duration{2 * time.Minute, 10 * time.Minute, time.Hour, 6 * time.Hour}
 
-// FittingLate returns a late_s that would have saved them all, with a quarter to spare. It reports false if none was too old
-// for a city that takes readings for so long: such readings were held up after they were sent, or are from before late_s was raised.
+// FittingLate returns a late_s that would have saved all the refused readings, with a quarter to spare. It reports false if none was older than
+// longest, the city's present limit: such readings were held up after they were sent, or are from before late_s was raised.
 func (l Lateness) FittingLate(longest time.Duration) (late time.Duration, ok bool) {
 	age := time.Duration(l.LateAgeMS) * time.Millisecond
 	for _, late = range usualLate {

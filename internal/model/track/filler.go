@@ -51,8 +51,8 @@ type track struct {
 	writesZero   bool // it has stated 0 when it cannot have faced north
 }
 
-// Fill takes each vehicle's readings in order of time, and returns how many it has given a heading.
-// One that comes out of order changes nothing that is remembered, and nor does one that is stamped far after nowMS.
+// Fill takes each vehicle's readings in order of time, and returns how many it has given a heading. A reading that comes
+// out of order changes nothing that is remembered, and nor does a reading that is stamped far after nowMS.
 func (f *Filler) Fill(readings []reading.Reading, nowMS int64) (filled int) {
 	f.Find(readings, nowMS, func(i int, heading reading.Heading) {
 		SetHeading(&readings[i], heading)

@@ -98,8 +98,8 @@ func (m *memory[T]) rotate() {
 	m.older, m.recent = m.recent, generation[T]{m.older.slots, m.older.entries[:0]}
 }
 
-// of returns what is kept of a vehicle, which is the zero value for a new one. The pointer holds until the next call.
-// A generation takes so many vehicles, up to maxVehicles.
+// of returns what is kept of a vehicle, which is the zero value for a new one. The pointer holds until
+// the next call. A generation takes up to most vehicles, which must not exceed maxVehicles.
 func (m *memory[T]) of(vehicle uint64, most int) *T {
 	if recent := m.recent.find(vehicle); recent != nil {
 		return recent

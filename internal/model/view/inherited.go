@@ -9,8 +9,8 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Inherited is a group's past under a version that replicated by Raft. It comes before the group's first epoch, and leaves the row with that.
-// Its seconds have only a first grace, may have several frames each, and are in no chain. Package upgrade has the rest.
+// Inherited is a group's past under a version that replicated by Raft. It comes before the group's first epoch, and leaves the row together with
+// that epoch. Its seconds have only a first grace, may have several frames each, and are in no chain. Package upgrade has the rest.
 type Inherited struct {
 	End     reading.Second   `cbor:",omitempty"` // the first second after it. While that is 0, the group has no epochs.
 	Keepers []city.StationID // the stations that may have its frames or logs

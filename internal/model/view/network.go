@@ -41,8 +41,8 @@ type NetworkVersion struct {
 // Newest returns the version that a new query gets.
 func (n Network) Newest() NetworkVersion { return n.Versions[len(n.Versions)-1] }
 
-// At returns the version of a query's window or bin that starts at some second. That is the newest which was in force by then,
-// or which is older than the query. So no window mixes two versions, and a new one needs no past readings to be matched again.
+// At returns the version of a query's window or bin that starts at some second. It is the newest version which was in force by then, or which
+// is older than the query. So no window mixes two versions, and a new version needs no past readings to be matched again.
 func (n Network) At(q *Query, start reading.Second) NetworkVersion {
 	for _, v := range slices.Backward(n.Versions) {
 		if v.Since <= start || v.CreatedMS <= q.FirstCreated() {

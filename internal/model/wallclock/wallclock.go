@@ -49,7 +49,7 @@ func Reached(shown time.Time, zone *time.Location) time.Time {
 	return first
 }
 
-// StartOfDay returns the first instant of the day that is so many days after t's, in t's zone.
+// StartOfDay returns the first instant of the day that is the given number of days after t's, in t's zone.
 func StartOfDay(t time.Time, days int) time.Time {
 	return Reached(time.Date(t.Year(), t.Month(), t.Day()+days, 0, 0, 0, 0, time.UTC), t.Location())
 }

@@ -80,7 +80,7 @@ type place struct {
 	polled, lost bool
 }
 
-// LimitConnections keeps the tokens' connections to as many as fit in so many bytes.
+// LimitConnections keeps the tokens' connections to as many as fit in memory bytes.
 func (k *Keyring) LimitConnections(memory int) {
 	k.connections.mu.Lock()
 	defer k.connections.mu.Unlock()

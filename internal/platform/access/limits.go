@@ -27,7 +27,7 @@ func WithDefaults(l api.Limits) api.Limits {
 	}
 }
 
-// A Quota is something of which a token may hold only so much at a time, at one node.
+// A Quota is a resource of which a token may hold only a limited amount at a time, at one node.
 type Quota int
 
 const (

@@ -22,7 +22,7 @@ func (r *Record) EndsWith(person string) bool {
 	return PersonBehind(r.Token) == person && RightsOf(r.Rights) != Send
 }
 
-// Revoke returns, by key, what is left of each record that revoking a person changes. That is nil for one that goes.
+// Revoke returns, by key, what is left of each record that revoking a person changes. The value is nil for a record that is deleted.
 func Revoke(person string, records map[string][]byte) map[string][]byte {
 	left := map[string][]byte{}
 	quoted, _ := json.Marshal(person) // decoding every session would hold up the leader
@@ -40,6 +40,6 @@ func Revoke(person string, records map[string][]byte) map[string][]byte {
 	return left
 }
 
-// RenewalPrefix and a session's digest are the key of the record by which gateways ask the provider about its person.
-// That is written after the session, and outlives it by some minutes.
+// RenewalPrefix and a session's digest are the key of the record by which gateways ask the provider about
+// its person. That record is written after the session, and outlives it by some minutes.
 const RenewalPrefix = "renewal/"

@@ -168,6 +168,7 @@ func FromThisMachine(r *http.Request) bool {
 	return err == nil && from.Addr().IsLoopback()
 }
 
+// A throttledBody charges a request's body to its token's rate limit as the body is read.
 type throttledBody struct {
 	io.ReadCloser
 	principal *Principal
@@ -188,6 +189,7 @@ func (b *throttledBody) Read(to []byte) (int, error) {
 	return n, err
 }
 
+// A throttledWriter charges a reply to its token's rate limit as the reply is written.
 type throttledWriter struct {
 	http.ResponseWriter
 	principal *Principal

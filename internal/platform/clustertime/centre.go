@@ -28,7 +28,7 @@ type Centre struct {
 	agreedOffset int64 // of the station's own clock, when it last agreed with the centre's time
 }
 
-// Sample takes the centre's time from a coordinator. A message that has waited shows it too early, which can only hide a lag.
+// Sample takes the centre's time from a coordinator. A message that has waited shows too early a time, which can only hide a lag.
 func (c *Centre) Sample(now node.Now, millis int64) {
 	c.known, c.heardAt, c.offset = true, now.Mono, millis-now.Mono.Milliseconds()
 	if max(millis-now.Wall, now.Wall-millis) <= maxLag.Milliseconds() {
@@ -41,7 +41,7 @@ func (c *Centre) Wanted(now node.Now) bool {
 	return !c.known || now.Mono-c.heardAt >= askCentreEvery || !Agree(now.Wall, now.Mono.Milliseconds()+c.offset)
 }
 
-// Lag returns how far a time is behind the true one, or 0 unless it is known to be slow.
+// Lag returns how far a time is behind the centre's, or 0 unless it is known to be slow.
 func (c *Centre) Lag(now node.Now, millis int64) time.Duration {
 	offset := c.offset
 	if c.agreed {

@@ -3,7 +3,7 @@ package clustertime
 import "github.com/gridline/gridline/internal/model/reading"
 
 const (
-	// Seals are steady once so many have come in a row, all with the same delay, give or take maxJitter milliseconds.
+	// Seals are steady once steadySeals have come in a row, all with the same delay, give or take maxJitter milliseconds.
 	steadySeals = 30
 	maxJitter   = 300
 )

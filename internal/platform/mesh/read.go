@@ -160,7 +160,7 @@ func (r *reader) readRest(c *conn) (int, error) {
 	return n, err
 }
 
-// sizeOf returns that of the message at the start of b, with its length.
+// sizeOf returns the size of the message at the start of b, including its length field.
 func sizeOf(b []byte) int { return lengthSize + int(binary.LittleEndian.Uint32(b)) }
 
 func (r *reader) decode(c *conn, decode func([]byte) (wire.Message, error), b []byte) error {

@@ -21,6 +21,7 @@ const (
 	witnessGap, stationWitnessGap = 100 * time.Millisecond, 10 * time.Second
 )
 
+// A witness keeps on the node's disk the newest revision that the node has seen, so that it can show coordinators whose store was rolled back.
 type witness struct {
 	folder     disk.Folder // nil if nothing is kept
 	seen, kept wire.Seen

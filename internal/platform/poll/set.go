@@ -109,7 +109,8 @@ func (s *Set[T]) SetUrgent(socket *Socket, urgent bool) {
 	}
 }
 
-// Nap lets only urgent sockets end a Wait for some time. One that ends for any reason returns all that are ready. It replaces any earlier nap.
+// Nap lets only urgent sockets end a Wait for some time. A Wait that ends for any reason
+// returns all sockets that are ready. The nap replaces any earlier nap.
 func (s *Set[T]) Nap(d time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

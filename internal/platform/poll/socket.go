@@ -82,7 +82,7 @@ func (s *Socket) Write(b []byte) (int, error) {
 	if err != nil || n == len(b) {
 		return n, err
 	}
-	// That is rare, so Go's poller is lent a second descriptor for the wait.
+	// Waiting is rare, so Go's poller is lent a second descriptor for it.
 	s.mu.RLock()
 	fd, err := duplicate(uintptr(s.fd))
 	s.mu.RUnlock()

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// None of the calls here can block, so Go's scheduler is not told of them. That would wake its monitor thread.
+// None of the calls here can block, so Go's scheduler is not told of them. Telling it would wake its monitor thread.
 
 func read(fd int, b []byte) (int, error)  { return transfer(unix.SYS_RECVFROM, fd, b, 0) }
 func write(fd int, b []byte) (int, error) { return transfer(unix.SYS_SENDTO, fd, b, unix.MSG_NOSIGNAL) }

@@ -25,7 +25,7 @@ func IdleClock() func() time.Duration {
 	count := time.Duration(cores.Count())
 	exact := func() time.Duration { return time.Duration(idleTicks(stat(), &cores, priority >= 20)) * tick / count }
 	uptime := openProc("/proc/uptime", "\n")
-	if uptime == nil || bytes.Count(stat(), []byte("\ncpu")) != cores.Count() { // That has only the sum of all cores.
+	if uptime == nil || bytes.Count(stat(), []byte("\ncpu")) != cores.Count() { // /proc/uptime has only the sum of all cores.
 		return exact
 	}
 	c := &idleClock{exact: exact, least: func() time.Duration {
@@ -36,7 +36,8 @@ func IdleClock() func() time.Duration {
 	return func() time.Duration { return c.read(Stopwatch()) }
 }
 
-// An idleClock goes by a lower bound while that shows the cores to be mostly idle, since the exact figure takes the kernel 0.1 ms.
+// An idleClock measures the cores' idle time. The exact figure, from /proc/stat, takes the kernel 0.1 ms. So it uses
+// a cheap lower bound, from /proc/uptime, for as long as the bound shows the cores to be mostly idle.
 type idleClock struct {
 	exact, least func() time.Duration
 
@@ -57,8 +58,8 @@ func (c *idleClock) read(now time.Duration) time.Duration {
 	return c.total
 }
 
-// openProc returns a function that reads one of the kernel's files afresh, at least up to some text, or nil if there is no such file.
-// It does not tell Go's scheduler, which would wake its monitor thread.
+// openProc returns a function that reads one of the kernel's files afresh, at least up to some text, or nil if
+// there is no such file. Its reads bypass Go's scheduler, which would otherwise wake its monitor thread.
 func openProc(name, upTo string) func() []byte {
 	whole, _ := os.ReadFile(name)
 	fd, err := unix.Open(name, unix.O_RDONLY|unix.O_CLOEXEC, 0)

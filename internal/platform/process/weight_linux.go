@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Weigher returns a function that asks for so many times the share of full cores with which the process began.
-// That needs the privilege to raise a priority, and is left out without it.
+// Weigher returns a function that asks the kernel for weight times the share of busy cores with which the
+// process began. It needs the privilege to raise a priority, and does nothing without it.
 func Weigher() func(weight float64) {
 	// Each step of niceness is worth stepWeight. Mergers that share the machine stay ahead.
 	const stepWeight, mostSteps = 1.25, 9

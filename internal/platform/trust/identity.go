@@ -148,8 +148,8 @@ func (id *Identity) PeerConfig(roles ...view.Role) *tls.Config {
 	}
 }
 
-// ServerConfig returns the settings of a port for clients. One that asks for a host that an
-// extra certificate lists is shown that, and any other is shown the node's own.
+// ServerConfig returns the settings of a port for clients. A client that asks for a host which an extra
+// certificate lists is shown that certificate, and any other client is shown the node's own.
 func (id *Identity) ServerConfig(extra ...*Certificate) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS12,

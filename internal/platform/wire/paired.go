@@ -80,7 +80,7 @@ type LogReply struct {
 // the entries. It is about the seconds of one period, up to Second.
 type HeldRequest LogRequest
 
-// A HeldReply lists them.
+// A HeldReply lists the seconds of which the member's disk has all the entries.
 type HeldReply struct {
 	HeldRequest
 	Held []reading.Second

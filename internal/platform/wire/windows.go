@@ -52,7 +52,7 @@ type CountedDelayed struct {
 	OpenFrom, OpenTo reading.Second // the young readings that arrived in this range are left out, unless they are settled
 }
 
-// Settled is a pane of all the young readings of one second or step. None of those is among the arrived ones.
+// Settled is a pane of all the young readings of one second or step. None of them is also sent as an arrived reading.
 type Settled struct {
 	_      struct{} `cbor:",toarray"`
 	Second reading.Second

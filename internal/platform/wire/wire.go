@@ -26,6 +26,7 @@ type Message any
 // ErrUnknownKind marks a message from a newer version.
 var ErrUnknownKind = errors.New("unknown kind of message")
 
+// A kind is one registered type of message.
 type kind struct {
 	number byte
 	new    func() Message

@@ -15,8 +15,8 @@ const maxWork = 200_000_000
 
 var errTooComplex = errors.New("it is too complex to check: use fewer vertices or holes")
 
-// checkPart refuses rings that cross, and holes that are outside the outline or inside another hole.
-// With some slack, a vertex that is within so many units of an edge is on neither side of it.
+// checkPart refuses rings that cross, and holes that are outside the outline or inside another
+// hole. A vertex that is within slack units of an edge is on neither side of it.
 func checkPart(rings [][]grid.Point, slack float64, e *workLeft) error {
 	if err := newLinkTree(rings, slack, e).check(); err != nil {
 		return err
@@ -76,7 +76,7 @@ func locate(p grid.Point, ring []grid.Point, slack float64) int {
 	return result
 }
 
-// within reports whether a point is nearer to the edge than so many units.
+// within reports whether a point is nearer to the edge than the given units.
 func (e edge) within(units float64, p grid.Point) bool {
 	return float64(p.Y) > float64(e.low.Y)-units && float64(p.Y) < float64(e.high.Y)+units && (&segment{from: e.low, to: e.high}).distance(p, 1) < units
 }

@@ -24,7 +24,7 @@ type Cover struct {
 	inner  []grid.CellRange
 	border []grid.Cell
 
-	// One of these has the edges that the terms name.
+	// Either edges or area has the edges that the terms name.
 	edges []edge
 	area  Area
 

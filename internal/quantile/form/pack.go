@@ -74,6 +74,7 @@ func IsPacked(b []byte) bool {
 	return len(b) > 0 && (b[0] == packedMark || b[0] == compressedMark || b[0] == delayedMark)
 }
 
+// An encoder range-codes one packed frame.
 type encoder struct {
 	*rangecode.Encoder
 	models

@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
+// paneModels are the range coder's adaptive models for the fields of a pane.
 type paneModels struct {
 	entries, slack, median  rangecode.Number
 	count, standing, sumOff rangecode.Number

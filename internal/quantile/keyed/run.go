@@ -23,7 +23,7 @@ const (
 	TooLate        // it is not counted, and only shows that the segment's readings lag
 )
 
-// MarkOf returns that of a reading which is counted.
+// MarkOf returns the mark of a reading which is counted.
 func MarkOf(closeCall bool) Mark {
 	if closeCall {
 		return CloseCall

@@ -18,7 +18,7 @@ func needsCohorts(p sketch.Pane, seconds int) bool {
 	return p.Count() > 0 && p.Count() <= MostCohortedPerSecond*uint64(max(seconds, 1))
 }
 
-// A cohortCounter counts them for one query at a time.
+// A cohortCounter counts the cohorts of readings, for one query at a time.
 type cohortCounter struct {
 	selection area.Selection
 	numbered  frame.Share // has ordinals for speeds, so that the selection tells which readings it takes
@@ -75,7 +75,7 @@ type added struct {
 	bend   *area.Bend
 }
 
-// finishAdded is finish for a pane of so many seconds, whose shares were given by the collector's exported methods.
+// finishAdded is finish for a pane whose shares were given through the collector's exported methods. seconds is how many seconds they cover.
 func (c *Collector) finishAdded(p sketch.Pane, seconds int) sketch.Pane {
 	needed := needsCohorts(p, seconds)
 	for i := 0; needed && i < len(c.added); i++ {

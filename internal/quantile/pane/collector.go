@@ -95,7 +95,7 @@ func (c *Collector) AddCovered(s *frame.Share, cell grid.Cell, cover *area.Cover
 	}
 }
 
-// Pane returns the pane of what was added, which is of so many seconds, and empties the collector. The added readings must not change until then.
+// Pane returns the pane of what was added, which covers the given seconds, and empties the collector. The added readings must not change until then.
 func (c *Collector) Pane(epsilon float64, weight reading.Weight, seconds int) sketch.Pane {
 	c.selectReadings()
 	return c.finishAdded(c.round(epsilon, weight), seconds)

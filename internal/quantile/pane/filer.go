@@ -173,7 +173,7 @@ func (s *slotting) pick(list []filedReading, b *batch, before int, ordinals []re
 	return list[:n]
 }
 
-// seconds returns how many a slot's pane is of.
+// seconds returns how many seconds a slot's pane covers.
 func (s *slotting) seconds(slot uint32) uint32 {
 	if slot >= s.steps {
 		return s.bin
@@ -181,7 +181,7 @@ func (s *slotting) seconds(slot uint32) uint32 {
 	return s.step
 }
 
-// age returns that of the first second of a slot's pane.
+// age returns the age of the first second of a slot's pane.
 func (s *slotting) age(slot uint32) reading.Second {
 	if slot >= s.steps {
 		return reading.Second((slot-s.steps+1)*s.bin - 1 - s.inBin)
@@ -231,7 +231,8 @@ func (f *filer) file(b *batch, q *Query, filing *Filing, box *timebox.Box) sketc
 	return f.encode(q, f.slots[:used], &s, b.last-filing.Base, filing.Dense && (filing.OnlyOld || len(f.picked) > MostCohortedPerSecond))
 }
 
-// encode makes the panes of what was picked, and empties the slots. Their ages count from so many seconds before the last arrival.
+// encode makes the panes of what was picked, and empties the slots. The panes' ages count
+// from the second that is before seconds earlier than the last arrival.
 func (f *filer) encode(q *Query, slots []slot, s *slotting, before reading.Second, dense bool) sketch.Aged {
 	for _, r := range f.picked {
 		slots[r.slot].count++

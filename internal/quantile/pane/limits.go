@@ -61,7 +61,7 @@ func (a *allowance) begin(w *worker, t *Task) bool {
 	return true
 }
 
-// end notes how long the query took, and reports whether the panes that it has made, of so many bytes, may be used.
+// end notes how long the query took, and reports whether the panes that it has made, of size bytes, may be used.
 func (a *allowance) end(w *worker, t *Task, size int) bool {
 	began := w.now
 	w.now = w.clock.Now()

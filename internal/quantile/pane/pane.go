@@ -12,6 +12,9 @@
 // When many queries ask for a direction, each share is copied in order of heading, so that they clip fewer readings.
 // Queries with the same area and filter are built once, whatever their bounds.
 //
+// Two other paths share the compiled queries. A [Counter] counts delayed readings exactly, from a [Pile] of the patches (groups of
+// about 64 cells) that a query touches. A [Tally] sums blocks of past readings into bins, for the queries of a [Survey].
+//
 // Panes of disjoint shares add up to a sketch of them all, within the same bound. It does not
 // matter, then, whether a second's shares come in one call or in many.
 package pane

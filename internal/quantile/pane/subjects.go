@@ -8,11 +8,11 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A subject is the tasks whose queries have the same Subject, in order of bound.
+// A subject is the tasks whose queries count the same readings (see Query.Subject), in order of error bound.
 type subject []*Task
 
-// A query's place is, from the highest bit down, the tile of its middle cell, a hash of its Subject, and room for an index.
-// In order of place, neighbours are together, so that one finds in the CPU cache what the one before it read.
+// A query's place is, from the highest bit down, the tile of its middle cell, a hash of its Subject, and room for an index. In order
+// of place, neighbours are together, so that each query finds in the CPU cache what the previous query read.
 const hashBits, indexBits = 18, 24
 
 func placeOf(q *Query) uint64 {

@@ -24,6 +24,7 @@ type Survey struct {
 	homes   map[city.StationID]*surveyedHome
 }
 
+// A surveyedHome is what a Survey's queries need of one home.
 type surveyedHome struct {
 	cells   []grid.Cell // that any query touches, in order
 	bounds  past.Bounds // of those queries

@@ -70,7 +70,7 @@ func omissionsIn(s *frame.Share, first, end int) (o omissions) {
 	return o
 }
 
-// An unjudgedCounter counts them for one query at a time.
+// An unjudgedCounter counts the readings that a filter cannot judge, for one query at a time.
 type unjudgedCounter struct {
 	headless, classless area.Selection
 	minSpeed            reading.Speed
@@ -119,7 +119,8 @@ func (c *unjudgedCounter) count(s *area.Selection) (n uint64) {
 	return n
 }
 
-// noteOmissions looks at each of a call's shares once, if any of its queries needs that. A sectored copy has its headless readings apart already.
+// noteOmissions finds which fields each of a call's shares omits, if any query needs to
+// know. A sectored copy has its readings without a heading apart already.
 func (c *call) noteOmissions(tasks []*Task, bySector bool) {
 	var needed omissions
 	for _, t := range tasks {

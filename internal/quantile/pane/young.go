@@ -15,10 +15,10 @@ type Patch int32
 
 const patchTiles = 128
 
-// Patches returns how many the grid has.
+// Patches returns how many patches the grid has.
 func (t *Tiling) Patches() int { return len(t.ends)/patchTiles + 1 }
 
-// PatchOf returns that of a cell.
+// PatchOf returns the patch that contains a cell.
 func (t *Tiling) PatchOf(cell grid.Cell) Patch { return Patch(t.leaves[cell] / patchTiles) }
 
 // An Outline is the patches of which a query can count readings.
@@ -27,7 +27,7 @@ type Outline struct {
 	uses    []patchUse
 }
 
-// A patchUse says which cells of a patch a query counts whole, and of which it has to test each reading.
+// A patchUse says which cells of a patch a query counts whole, and in which cells it has to test each reading.
 type patchUse struct {
 	byTile   [patchTiles]uint8
 	allInner bool
@@ -44,7 +44,7 @@ func (u patchUse) clipped() *patchUse {
 	return &u
 }
 
-// OutlineOf returns that of a query.
+// OutlineOf returns a query's outline.
 func (t *Tiling) OutlineOf(q *Query) *Outline {
 	uses, last := map[Patch]*patchUse{}, Patch(-1)
 	var lastUse *patchUse
@@ -105,6 +105,7 @@ type Young struct {
 	ends     []uint32 // by age, and then by second of arrival: where those readings end
 }
 
+// A youngReading is a delayed reading without its age and cell, which its place in a Young gives.
 type youngReading struct {
 	speed      reading.Speed
 	x, y       uint16
@@ -123,7 +124,7 @@ type oldCell struct {
 	end  uint32 // of its readings
 }
 
-// Shares returns one for each cell.
+// Shares returns a share for each cell.
 func (o *Old) Shares() []frame.Share {
 	shares, start := make([]frame.Share, 0, len(o.cells)), 0
 	for _, c := range o.cells {

@@ -20,7 +20,7 @@ type Builder struct {
 	strides  []stride
 	unsorted []reading.Speed  // from AddMoving, and not in counts yet
 	listed   []reading.Speed  // a buffer
-	prefix   [mostPrefix]byte // another
+	prefix   [mostPrefix]byte // another buffer
 }
 
 // samplingShare is the part of the allowed rank error that is spent on skipping readings, which

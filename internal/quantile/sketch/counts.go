@@ -169,7 +169,7 @@ func (c *Counts) used() []uint32 {
 	return c.bySpeed[:blocks*blockSize]
 }
 
-// Pane returns one of the finished counts. The builder must be empty.
+// Pane returns a pane made from the finished counts. The builder must be empty.
 func (c *Counts) Pane(b *Builder, epsilon float64) Pane {
 	switch {
 	case c.totals.Count == 0:

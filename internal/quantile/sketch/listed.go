@@ -107,7 +107,7 @@ func (l *listing) summary() summary {
 	return summary{Totals: l.totals(), least: uint64(least), greatest: uint64(greatest)}
 }
 
-// List is Pane or PaneByDistance without any error, if at most so many of the readings move. Otherwise it reports false, and changes nothing.
+// List is Pane or PaneByDistance without any error, if no more than most of the readings move. Otherwise it reports false, and changes nothing.
 func (b *Builder) List(most int, weight reading.Weight) (Pane, bool) {
 	n := len(b.unsorted)
 	for i := 0; i < len(b.runs) && n <= most; i++ {

@@ -135,7 +135,7 @@ func BorrowPane(b []byte) (p Pane, rest []byte, err error) {
 	return paneAt(b[:prefix+size]), b[prefix+size:], nil
 }
 
-// checkedSize returns that of the first pane in b, which has no prefix: 0 if it is malformed.
+// checkedSize returns the size of the first pane in b, which has no prefix, or 0 if the pane is malformed.
 func checkedSize(b []byte) int {
 	if len(b) > 0 && b[0] == 0 {
 		return 1

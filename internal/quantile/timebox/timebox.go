@@ -69,7 +69,7 @@ func New(clock Clock, began, length time.Duration, urgent bool) Box {
 	return b
 }
 
-// MayInvest reports whether there is time for something that only pays later, and cannot be interrupted for about so long.
+// MayInvest reports whether there is time for work of about the given length that only pays later, and cannot be interrupted.
 func (b *Box) MayInvest(length time.Duration) bool {
 	return b == nil || b.InvestUntil > 0 && b.Clock.Now()+length <= b.InvestUntil
 }

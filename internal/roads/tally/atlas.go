@@ -64,7 +64,7 @@ type Region struct {
 	needs  []bool         // by cell: within reach of one of its segments; likewise
 }
 
-// Region returns that of the territory with some shards, which are in order. The first territory also gets the segments outside the city.
+// Region returns the region of the territory with the given shards, which are in order. The first territory also gets the segments outside the city.
 func (a *Atlas) Region(shards []city.ShardID, first bool) *Region {
 	r := &Region{Atlas: a, Shards: shards, own: shards}
 	if len(shards) < len(a.city.Stations) || !first {

@@ -26,12 +26,12 @@ type Lot struct {
 	Unmatched       uint64
 }
 
-// NewLot returns one without readings.
+// NewLot returns a lot without readings.
 func NewLot(k Key) *Lot {
 	return &Lot{Source: keyed.Source{Step: k.Step}, Cutoff: k.Cutoff, Arrival: k.Arrival}
 }
 
-// Key returns that of its readings.
+// Key returns the key that the lot's readings share.
 func (l *Lot) Key() Key { return Key{l.Step, l.Cutoff, l.Arrival} }
 
 // SourcesOf returns the readings of some lots.
@@ -75,6 +75,7 @@ type filings struct {
 
 type openFiling struct{ lot, lag, silence *openLot }
 
+// An openLot is a lot to which readings are still being added.
 type openLot struct {
 	Key
 	*keyed.Stager

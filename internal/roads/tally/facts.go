@@ -134,7 +134,7 @@ func (r *Region) Lacks(c *Conditions) bool {
 	return len(c.Everywhere.Stations) > 0 || slices.ContainsFunc(c.cells, func(f CellFacts) bool { return len(f.Stations) > 0 && r.owns(r.city.Shard(f.Cell)) })
 }
 
-// Observes reports whether anything was observed of so many seconds in the region's cells.
+// Observes reports whether anything was observed in the region's cells, in a period of the given seconds.
 func (r *Region) Observes(c *Conditions, seconds float64) bool {
 	unobserved := 0
 	for _, f := range c.cells {

@@ -68,7 +68,7 @@ type Traffic struct {
 // RecentS is longer than a signal's red.
 const RecentS = 130
 
-// A Moment is the mean speed of the readings that were taken so many seconds before a window's end.
+// A Moment is the mean speed of the readings that were taken AgeS seconds before a window's end.
 type Moment struct {
 	AgeS int
 	MPS  float64

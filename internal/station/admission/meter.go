@@ -14,14 +14,13 @@ const (
 	uplinkEfficiency = 0.95
 	// MaxUplinkWait is the wait for the uplink at which all readings are shed, since they would only delay the seals.
 	MaxUplinkWait = 500 * time.Millisecond
-	// MaxUplinkWaitForOld is that for old readings, so that a burst of resends has no live ones shed.
+	// MaxUplinkWaitForOld is the wait at which old readings are shed, so that a burst of resends causes no live reading to be shed.
 	MaxUplinkWaitForOld = MaxUplinkWait / 4
 	// Old frames get this fraction of the uplink and of the CPU. Without room for them they
 	// still get leastCPU, or a peer that is missing frames could wait for ever.
 	pastFraction, leastCPU = 0.25, 0.03
-	// Delayed readings may fill the uplink to delayedUpTo, since their frames are still to come when they are taken. Most of their CPU is
-	// spent at once, and shows as a wait, so they may fill more of that.
-	// The share that is taken is at least leastDelayed, and grows by at most delayedGrowth in a second.
+	// Delayed readings may fill the uplink to delayedUpTo, since their frames are still to come when they are taken. Most of their CPU is spent at once, and
+	// shows as a wait, so they may fill more of the CPU. The share that is taken is at least leastDelayed, and grows by at most delayedGrowth in a second.
 	delayedUpTo, delayedCPUUpTo, leastDelayed, delayedGrowth = 0.6, 0.85, 0.05, 1.5
 	// At this fraction of a resource, a round's work takes it for 50 ms.
 	busyFraction = 0.1
@@ -104,7 +103,7 @@ func (m *Meter) Busy(now node.Now) bool {
 // Thread returns the share of its CPU limit that the station has lately used.
 func (m *Meter) Thread() float64 { return m.cpu }
 
-// RoomForOld returns how many old readings of some size the uplink has room for, while new ones would wait so long.
+// RoomForOld returns how many old readings of the given size the uplink has room for, while new readings would wait for wait.
 func (m *Meter) RoomForOld(wait time.Duration, bytes int) int {
 	if m.used.UplinkLimit == 0 {
 		return mostOld

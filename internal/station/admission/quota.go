@@ -63,7 +63,8 @@ type Offer struct {
 // Quota returns the one quota, which Admit keeps up to date.
 func (c *Controller) Quota() *Quota { return &c.quota }
 
-// Admit has offer take a batch from one of the station's own senders. The uplink has room for so many old readings.
+// Admit sets the quota, and calls offer to take a batch from one of the station's own
+// senders. roomForOld is how many old readings the uplink has room for.
 func (c *Controller) Admit(now node.Now, roomForOld int, offer func() Offer) {
 	c.refill(now)
 	q := &c.quota
@@ -93,7 +94,8 @@ func (c *Controller) refill(now node.Now) {
 	c.decoding.left.Add(int64(c.decodingLimit * min(span, carriedSpan).Seconds()))
 }
 
-// earned returns what some time adds to the allowance of live readings. That is more than the limit, so that in a steady overload only the share sheds.
+// earned returns what a span of time adds to the allowance of live readings. It is more than the
+// limit, so that in a steady overload readings are shed only by the share of vehicles.
 func (c *Controller) earned(span time.Duration) int {
 	return int(margin * c.limit * min(span, liveSpan).Seconds())
 }

@@ -49,6 +49,7 @@ type Store struct {
 	err             error // of the last write
 }
 
+// A file is one of the files to which digests are appended.
 type file struct {
 	number uint64
 	size   int64

@@ -18,7 +18,7 @@ import (
 
 // A Chain knows the digests of the groups' frames.
 type Chain interface {
-	// Digest returns that of a second's frame, if it is Known.
+	// Digest returns the digest of a second's frame, if it is Known.
 	Digest(group city.StationID, second reading.Second) ([sha256.Size]byte, Proof)
 	// Frameless counts the seconds from from to to inclusive that are not known to have a frame.
 	Frameless(group city.StationID, from, to reading.Second) int

@@ -18,7 +18,7 @@ func compareSeries(a, b Series) int {
 	return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Delay, b.Delay))
 }
 
-// A Kind is what a store holds. That is Frames, or else a group's arrivals, which are kept in the same way but not for as long.
+// A Kind is what a store holds: either Frames, or a group's arrivals, which are kept in the same way but not for as long.
 type Kind interface {
 	// Peek returns the series and the due second, and false if the bytes are not of this kind.
 	Peek(encoded []byte) (Series, reading.Second, bool)
@@ -29,7 +29,7 @@ type Kind interface {
 	Decompress(dst, compressed []byte) ([]byte, error)
 	// Delays names the series that a group has, given the delays of the later graces that it had under 0.9.0.
 	Delays(_ schedule.Schedule, old []reading.Second) []reading.Second
-	// Kept returns for how many seconds they are needed, and for how many more they are kept.
+	// Kept returns for how many seconds the store's contents are needed, and for how many more they are kept.
 	Kept(schedule.Schedule) (needed, margin reading.Second)
 }
 

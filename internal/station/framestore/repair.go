@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	// Digests are sent at once after a change of members or the discovery of damage, and then at doubling intervals up
-	// to this.
+	// Digests are sent at once after a change of members or the discovery of damage, and then at doubling intervals up to maxDigestInterval.
 	maxDigestInterval = 32 * time.Second
 	// The newest seconds of a running epoch are left out of the digests, because members are still making them from the log.
 	recentSeconds = 3

@@ -82,8 +82,8 @@ func (s *Server) serve(set *poll.Set[*conn]) {
 	}
 }
 
-// Collect offers the station all that has arrived. Only the station's logic may call it.
-// A station that never does is woken by every message. One that has called it must do so before each round.
+// Collect offers the station all that has arrived. Only the station's logic may call it. A station that never
+// calls it is woken by every message. A station that has called it must do so before each round.
 func (s *Server) Collect(now node.Now) {
 	s.serving.Lock()
 	s.round, s.collectedAt = s.round+1, now.Mono

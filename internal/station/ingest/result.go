@@ -27,7 +27,7 @@ type result struct {
 type delayedReading struct {
 	Index         int   `json:"index"`
 	CountedFromMS int64 `json:"counted_from_ms"`
-	GraceMS       int64 `json:"grace_ms"` // an upper bound on that, from the end of its second
+	GraceMS       int64 `json:"grace_ms"` // an upper bound on CountedFromMS, measured from the end of the reading's second
 }
 
 // An unsavedReading is a reading that was not saved.

@@ -102,8 +102,8 @@ func New(do func(func(node.Now)), station Station) *Server {
 // fullMemory is what a station needs for all of maxBodiesBytes, maxBufferedBytes, maxWaiting and mostDecoding.
 const fullMemory = 1 << 30
 
-// FitMemory shrinks the server's allowances in proportion, for a station of so many bytes. It must be called before the server is used.
-// There is always room for the largest request.
+// FitMemory shrinks the server's allowances in proportion, for a station with the given bytes of memory. It
+// must be called before the server is used. There is always room for the largest request.
 func (s *Server) FitMemory(bytes int) {
 	part := func(full int) int { return full * min(bytes, fullMemory) / fullMemory }
 	s.bodyShares.limit = max(part(maxBodiesBytes), 2*MaxBodyBytes)

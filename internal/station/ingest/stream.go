@@ -149,5 +149,5 @@ func (st *stream) full() bool {
 	return int(st.window.Load())+(len(st.out)+st.writing)/ackRunBytes >= streamWindow
 }
 
-// An outdated stream waits for no ack. One may take seconds, in which its sender would go on sending what nobody reads.
+// An outdated stream waits for no ack. An ack may take seconds, in which the sender would go on sending what nobody reads.
 func (st *stream) owed() bool { return !st.outdated && st.window.Load() > 0 }

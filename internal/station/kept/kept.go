@@ -1,7 +1,7 @@
-// Package kept is a router's queue on disk for the readings that it has called unknown, and has yet to hand on.
+// Package kept is a router's queue on disk for the readings that it has answered with unknown, and has yet to forward.
 //
-// They are in lots, each of which is a file that is named for its number. That has rows of readings, and then their xxHash.
-// A lot is written anew as it grows, and removed once none of its readings waits. So after a restart some are handed on again, as repeats.
+// The readings are in lots. Each lot is a file that is named for its number, and has rows of readings and then their xxHash. A lot is written anew
+// as it grows, and removed once none of its readings waits. So after a restart some readings are forwarded again, as repeats.
 package kept
 
 import (
@@ -35,7 +35,7 @@ const (
 
 var le = binary.LittleEndian
 
-// A Reading is one that a group is to be handed.
+// A Reading is a reading that is still to be forwarded to its group.
 type Reading struct {
 	Group  city.StationID
 	Second reading.Second

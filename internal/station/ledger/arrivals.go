@@ -65,7 +65,7 @@ func (a *Arrivals) encode() []byte {
 	return b
 }
 
-// noteArrived takes each entry, which is hashed now so that the seal need not wait for that.
+// noteArrived takes each entry, and hashes it at once so that the seal need not wait for the hashing.
 func (s *Second) noteArrived(entry []byte) {
 	if len(s.group.later) == 0 {
 		return
@@ -128,7 +128,7 @@ func cutEntry(b []byte) (entry, rest []byte) {
 	return b[lengthSize:end:end], b[end:]
 }
 
-// Digest returns that of the second.
+// Digest returns the second's digest.
 func (a *Arrivals) Digest() epoch.Hash {
 	return frame.JoinDigests(a.frameDigest, sha256.Sum256(a.hashed))
 }

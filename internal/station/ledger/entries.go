@@ -38,7 +38,7 @@ const (
 
 var plainKinds, codedKinds = [streams]byte{plainEntry, delayedEntry}, [streams]byte{codedEntry, codedDelayedEntry}
 
-// codedStream returns that of a coded entry, or else -1.
+// codedStream returns the stream of a coded entry, or -1 for any other entry.
 func codedStream(entry []byte) stream { return stream(slices.Index(codedKinds[:], entry[0])) }
 
 const minEntrySize = 2
@@ -61,7 +61,8 @@ func cutSpelled(entry []byte) (original, batches []byte) {
 // MaxPeriod is the most seconds that share a dictionary. A longer period would save few more bytes.
 const MaxPeriod = 12
 
-// maxChainBytes of batches empty a dictionary sooner. A switch waits while all that share one are decoded, about 30 ms for so many.
+// A dictionary is emptied early once maxChainBytes of batches have used it. A switch of writers waits while
+// all batches that share a dictionary are decoded, which takes about 30 ms for maxChainBytes.
 const maxChainBytes = 16 << 20
 
 // maxSecondBytes bounds a second's batches, so that a false entry cannot take a station's memory.

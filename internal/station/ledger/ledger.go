@@ -211,7 +211,7 @@ func (s *Second) appendShares(shares []frame.Share) []frame.Share {
 	return shares
 }
 
-// Digest returns that of the KeptFrame.
+// Digest returns the digest of the KeptFrame.
 func (s *Second) Digest() epoch.Hash {
 	if encoded := s.Frame(); s.digest == (epoch.Hash{}) {
 		s.digest = sha256.Sum256(encoded)

@@ -61,6 +61,7 @@ type Queue struct {
 	resumeAt  time.Duration // no search starts before this time
 }
 
+// A lookup is a batch of resent readings that waits for its statuses to be found.
 type lookup struct {
 	from  acks.Origin
 	batch packed.Batch

@@ -21,20 +21,21 @@ import (
 // Frames also say now and then whom the writer watches, and a new writer begins with those of the last.
 
 const (
-	// A station that replies is watched for so long after its last readings, which is more than a feed is left unpolled.
+	// A station that replies is watched for feedWatch after its last readings, which is longer than a feed is left unpolled.
 	feedWatch = 2 * time.Minute
-	// One that has sent nothing for this long is taken to have no counts that could be lost.
+	// A station that has sent nothing for feedPause is taken to have no counts that could be lost.
 	feedPause = 2 * time.Second
 	// A station is pinged once it has missed a round after its last readings, and from then on when it has not been heard for idlePingAfter.
 	idlePingAfter, pingAgainAfter = 3 * time.Second, 900 * time.Millisecond
 	// A distant station that only an earlier writer has heard from has this long to be looked up, and to reply.
 	lookUpTime = 3 * time.Second
-	// One that has been heard, but has no address yet, is silent only once it has gone unheard for this long.
+	// A station that has been heard, but has no address yet, counts as silent only once it has gone unheard for unheardTime.
 	unheardTime = time.Second
 	// ListedEvery is the most seconds between two frames that list a station which is watched.
 	ListedEvery = 30
 )
 
+// A feeder is a station through which the group gets readings, and whose silence the writer must notice.
 type feeder struct {
 	id                city.StationID
 	name              string

@@ -177,7 +177,7 @@ type Progress struct {
 // Offer hands over the notes about the seconds up to through, and reports whether all were taken. None of those seconds
 // may be closed until then. Once in a round it offers the other notes too, since they would be lost with the writer.
 //
-// No frame waits for refusals. Those that come too late for their second's frame count in the next.
+// No frame waits for refusals. Refusals that come too late for their second's frame count in the next.
 func (t *Tracker) Offer(p Progress, through reading.Second, take func(Note) bool) bool {
 	t.notes.Forget(p.Closed)
 	maps.DeleteFunc(t.totals, func(key routerSecond, _ wire.ShedCount) bool { return key.second <= p.Closed })

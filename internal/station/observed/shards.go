@@ -97,7 +97,8 @@ func (t *Tracker) silentFeeds(id city.StationID, from reading.Second) []frame.Fe
 	return feeds
 }
 
-// allFeeds lists them for the next writer. It first forgets the shards that a station has stopped feeding, though it replies.
+// allFeeds lists which stations feed which shards, for the next writer. It first forgets the
+// shards that a station has stopped feeding, although it still replies.
 func (t *Tracker) allFeeds(now node.Now) (feeds []frame.Feed) {
 	if !t.hasSeveralShards() {
 		return nil

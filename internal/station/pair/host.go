@@ -64,6 +64,7 @@ type Host struct {
 	urgent    bool
 }
 
+// A peer is another station with which this station shares an epoch.
 type peer struct {
 	station city.StationID
 	name    string
@@ -93,7 +94,7 @@ func (h *Host) Member(id epoch.ID) *Member {
 	return nil
 }
 
-// Members yields all of them, by group and then oldest first. Any may be dropped meanwhile.
+// Members yields all the host's members, by group and then oldest first. Any member may be dropped meanwhile.
 func (h *Host) Members() iter.Seq[*Member] { return slices.Values(h.members) }
 
 func (h *Host) add(id epoch.ID) *Member {

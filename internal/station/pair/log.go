@@ -47,6 +47,7 @@ type log struct {
 	unsaved wal.Change // what the disk has not been given
 }
 
+// A second is a log's entries for one second.
 type second struct {
 	entries [][]byte // nil once they are only on disk
 	bytes   int

@@ -6,8 +6,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// raiseMark keeps the mark ahead of the clock as far as the ceilings allow, or ends the epoch if the row asks for that.
-// One that has been resumed ends where the next has been opened.
+// raiseMark keeps the mark ahead of the clock as far as the ceilings allow, or ends the epoch if the row
+// asks for that. An epoch that has been resumed ends where the next epoch has been opened.
 func (m *Member) raiseMark(now node.Now) {
 	l := &m.log
 	if l.end != 0 {

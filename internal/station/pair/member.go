@@ -10,7 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/station/pair/wal"
 )
 
-// A term is the time of one pair, whose members it gives by their seats in the row.
+// A term is the time during which one pair writes an epoch. writer and backup are seats in the epoch's row.
 type term struct {
 	number         uint32
 	writer, backup int
@@ -19,7 +19,8 @@ type term struct {
 // spare is the third seat.
 func (t term) spare() int { return 3 - t.writer - t.backup }
 
-// A Member is a station's part in one epoch: a vote if the row names this process, and otherwise only its log.
+// A Member is a station's part in one epoch. It takes part in writing and elections if the epoch's row
+// names this process. Otherwise it only keeps an earlier process's log, as evidence.
 type Member struct {
 	host *Host
 	row  epoch.Epoch // has only its ID until the station passes the row on
@@ -28,7 +29,7 @@ type Member struct {
 	term term // the newest term that it knows; its log may be of an older term
 
 	log      log
-	final    reading.Second // the seals up to here can no longer change
+	final    reading.Second // the seals up to this second can no longer change
 	seen     epoch.Link     // the newest final seal that it has been told of with a note
 	note     reading.Second
 	ceilings epoch.Ceilings
@@ -58,19 +59,19 @@ func (m *Member) Writing() bool { return m.role == epoch.Writer }
 // Term is the newest term that the member knows of.
 func (m *Member) Term() uint32 { return m.term.number }
 
-// HasSwitched reports whether that term began with a switch.
+// HasSwitched reports whether the newest term began with a switch of the pair, and is not the row's first term.
 func (m *Member) HasSwitched() bool { return m.term.number > m.row.FirstTerm() }
 
-// Writer is the writer of that term, which may be over.
+// Writer returns the station of the newest term's writer. The term may be over.
 func (m *Member) Writer() city.StationID { return m.row.Members[m.term.writer].Station }
 
-// Backup returns the station of that term's backup.
+// Backup returns the station of the newest term's backup.
 func (m *Member) Backup() city.StationID { return m.row.Members[m.term.backup].Station }
 
 // First is the epoch's first second, or 0 if it has not begun here.
 func (m *Member) First() reading.Second { return m.log.first }
 
-// End is the second after the epoch's last, once the log has it, and until then 0.
+// End returns the second after the epoch's last second, or 0 while the log has no end.
 func (m *Member) End() reading.Second { return m.log.end }
 
 // Mark is the newest second that can have entries.
@@ -79,7 +80,7 @@ func (m *Member) Mark() reading.Second { return m.log.mark }
 // Closed is the newest second that can get no more entries. Its seal may not be final yet.
 func (m *Member) Closed() reading.Second { return m.log.head().Second }
 
-// Sealed is the newest second whose seal the member has and knows to be final. At first it is the one before First.
+// Sealed returns the newest second whose seal the member has and knows to be final. At first it is the second before First.
 func (m *Member) Sealed() reading.Second { return m.final }
 
 // SealOf returns a final seal that has not been cut.
@@ -102,20 +103,21 @@ func (m *Member) Entries(s reading.Second) [][]byte {
 // Has reports whether the member has any entries of a second, in memory or on disk.
 func (m *Member) Has(s reading.Second) bool { return m.log.seconds[s] != nil }
 
-// IsWhole reports whether a second's seal is final, and was made while the member had all its entries. Of any other, only reading it can tell.
+// IsWhole reports whether a second's seal is final, and was made while the member had all its entries.
+// For any other second, only reading the entries can tell whether they are all there.
 func (m *Member) IsWhole(s reading.Second) bool {
 	_, sealed := m.SealOf(s)
 	return sealed && s > m.log.partialThrough
 }
 
-// Vouches reports whether the member's entries of a second are the sealed ones if they lead to the sealed digest.
-// That is always so, but for some seconds in a log of version 0.8.0, whose digests did not tell one writer's entries from another's.
+// Vouches reports whether the member's entries of a second must be the sealed entries if they lead to the sealed digest. That always
+// holds, except for some seconds in a log of version 0.8.0, whose digests did not tell one writer's entries from another's.
 func (m *Member) Vouches(s reading.Second) bool {
 	kept := m.log.seconds[s]
 	return kept == nil || !kept.unsure
 }
 
-// Read reads back the synced entries of the seconds from first through last, and gives them to then, by second.
+// Read reads back the synced entries of the seconds from first through last, and calls then with them, by second.
 func (m *Member) Read(first, last reading.Second, then func(now node.Now, seconds [][][]byte, err error)) {
 	var seconds [][][]byte
 	var err error
@@ -191,7 +193,7 @@ func (m *Member) beginLog(first reading.Second) {
 	m.log.first, m.log.mark, m.log.base, m.final = first, first-1, epoch.Origin(first), first-1
 }
 
-// enter takes up the member's role in a term. If that is in the pair, the log must be the term's.
+// enter takes up the member's role in a term. If the member is in the term's pair, its log must already belong to that term.
 func (m *Member) enter(now node.Now, t term) {
 	m.term = t
 	m.watch.reset(now)
@@ -298,7 +300,7 @@ func (m *Member) wasSynced(now node.Now, s stored) {
 	if q := m.watch.question; q != nil {
 		m.answer(now, *q)
 	}
-	if s.note > before.note && m.seat != m.term.writer { // a writer that has proposed still syncs its own
+	if s.note > before.note && m.seat != m.term.writer { // a writer that has proposed still syncs its own note
 		m.sendNoted()
 	}
 }

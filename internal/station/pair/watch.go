@@ -7,7 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// None of these bears on safety.
+// None of these times bears on safety.
 const (
 	never = time.Duration(1 << 62)
 
@@ -113,12 +113,12 @@ func (m *Member) SpareTook() time.Duration { return m.watch.spareTook }
 // partner is the other seat of the pair.
 func (m *Member) partner() int { return m.term.writer + m.term.backup - m.seat }
 
-// HearsBackup reports whether the member is a writer whose backup's station has lately sent anything. One that is only overloaded has.
+// HearsBackup reports whether the member is a writer whose backup's station has lately sent anything. A station that is only overloaded has.
 func (m *Member) HearsBackup(now node.Now) bool {
 	return m.role == epoch.Writer && now.Mono-m.host.peer(m.Backup()).clock.heardAt <= maxPatience
 }
 
-// suspects reports whether the member would rather go on with the spare. One whose own disk is slow leaves that to its partner.
+// suspects reports whether the member would rather go on with the spare. A member whose own disk is slow leaves the decision to its partner.
 func (m *Member) suspects(now node.Now) bool {
 	inPair, overdue := m.role == epoch.Writer || m.role == epoch.Backup, m.watch.overdue(now)
 	return inPair && m.row.MayPair(m.seat, m.term.spare()) && overdue >= 0 && m.host.disk.beats(now, overdue)

@@ -45,7 +45,7 @@ type Index struct {
 	spilling
 }
 
-// A second is the readings of one. Any of its parts may have a reading, and the lowest age holds.
+// A second is the index of one second's readings. A reading may be in any of its tables and runs, and the lowest age holds.
 type second struct {
 	at reading.Second
 	table

@@ -13,7 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Version returns that of the index. A search that is made now covers every second for which Spilled returns no more.
+// Version returns the index's version. A search that is made now covers every second for which Spilled returns no more.
 func (x *Index) Version() Version { return x.version }
 
 // Spilled returns the version in which some of a second's readings last left memory, or 0 if none has.
@@ -27,6 +27,7 @@ func (x *Index) Spilled(at reading.Second) Version {
 // A Search looks for readings on the disk. The zero value looks for none.
 type Search struct{ probes []probe }
 
+// A probe is one reading that is sought in one run on the disk.
 type probe struct {
 	key Key
 	run *run

@@ -66,7 +66,7 @@ func (s *Seconds) Forget(before reading.Second) {
 // Has reports whether the set has a second.
 func (s *Seconds) Has(at reading.Second) bool { return s.Covers(at, at) }
 
-// Through returns the last second up to which it has all from one on. That is the second before if it lacks the first.
+// Through returns the last second up to which the set has every second from from on, or from-1 if it lacks from.
 func (s *Seconds) Through(from reading.Second) reading.Second {
 	if i := s.search(from); i < len(s.runs) && s.runs[i].from <= from {
 		return s.runs[i].through

@@ -52,6 +52,7 @@ func (f *Folder) New(g *grid.Grid) *Index {
 // A Version counts the writes that have moved readings from memory to the disk.
 type Version uint32
 
+// spilling is the state of moving the index's tables from memory to the disk.
 type spilling struct {
 	version Version
 	files   []*file // oldest first

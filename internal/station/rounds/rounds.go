@@ -131,7 +131,7 @@ func (s *Schedule) ExtraCommitAt(now node.Now, second reading.Second, missedLast
 	// It was probably meant for the last round, and was held up on its way.
 	heldUp := now.Mono-s.committedAt < (s.CommitAt-s.committedAt)/8
 	closingCommit := s.ClosingCommit()
-	inTime := now.Mono < closingCommit+ExtraCommitWait/2 // One that came during a nap is read only when the commit is due.
+	inTime := now.Mono < closingCommit+ExtraCommitWait/2 // A batch that came during a nap is read only when the commit is due.
 	switch {
 	case missedLastRound && second == s.sealing && inTime && (!heldUp || now.Mono >= s.SealAt-SweepMargin):
 		return closingCommit
@@ -217,7 +217,7 @@ func (s *Schedule) Closed() {
 	s.closed = s.sealing
 }
 
-// CloseAgain makes the close due again, if it is done and a second is not yet sealed. That is for a reading which would then be late.
+// CloseAgain makes the close due again, if it is done and the second is not yet sealed. It is called for a reading that would otherwise be late.
 func (s *Schedule) CloseAgain(now node.Now, due reading.Second) {
 	if due == s.sealing && due == s.closed {
 		s.CloseAt = now.Mono

@@ -7,10 +7,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// ages tells three kinds of readings apart, at one time. A live one can be saved in its own second, and a delayed one in a later second.
-// An old one can only be looked up. That is a guess from the clock, for batching and shedding: a group's writer decides.
+// ages tells three kinds of readings apart, at one time. A live reading can be saved in its own second, and a delayed reading in a later second.
+// An old reading can only be looked up. The kind is a guess from the clock, for batching and shedding: a group's writer decides.
 type ages struct {
-	live    reading.Second // the newest whose grace is over. A writer that is behind may still save readings of that one.
+	live    reading.Second // the newest second whose grace is over. A writer that is behind may still save its readings.
 	delayed reading.Second // likewise for late_s
 }
 
@@ -21,7 +21,7 @@ func (r *Router) ages(now node.Now) ages {
 
 func (a ages) isDelayed(second reading.Second) bool { return second < a.live && second >= a.delayed }
 
-// key returns that of the batch for a reading. Delayed readings of all seconds share one.
+// key returns the key of the batch for a reading. Delayed readings of all seconds share one batch.
 func (a ages) key(second reading.Second, l *lane) batchKey {
 	if a.isDelayed(second) {
 		return batchKey{second: a.live, lane: l, delayed: true}
@@ -29,7 +29,7 @@ func (a ages) key(second reading.Second, l *lane) batchKey {
 	return batchKey{second: second, lane: l}
 }
 
-// NoteGrant learns up to when the view has every raise of late_s. One that is committed after a grant's ceilings begins well after they were set.
+// NoteGrant learns up to when the view has every raise of late_s. A raise that is committed after a grant's ceilings begins well after they were set.
 func (r *Router) NoteGrant(g *wire.Grant) {
 	if g.LaterGraces <= len(r.View.City.Schedule.Later()) {
 		r.lateKnownBefore = max(r.lateKnownBefore, g.Ceilings.Short-epoch.ShortCeilingMS/1000)

@@ -103,8 +103,8 @@ func (r *Router) add(now node.Now, key batchKey, second reading.Second, record p
 	return true
 }
 
-// addUsual adds live readings, of times from first to last, for as long as add would only append and count them. It returns how many.
-// That is nearly all, and without add's other cases the loop keeps its values in registers.
+// addUsual adds live readings, of times from first to last, for as long as add would only append and count them. It returns how
+// many. Nearly all readings go this way, and without add's other cases the loop keeps its values in registers.
 func (r *Router) addUsual(all []located, readings []reading.Reading, first, last int64, req *request, position int32) (n int) {
 	readings = readings[:min(len(readings), maxHeld-r.held)]
 	all = all[:len(readings)]

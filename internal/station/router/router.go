@@ -1,9 +1,12 @@
 // Package router takes readings from senders, packs them into batches, and forwards each batch to the leader of
 // the group that owns its slots. It holds a reading until that leader has acknowledged it, or until a timeout.
 //
-// A router keeps nothing on disk, and all that it knows about owners and leaders is a guess. It may send a batch
+// Nothing that is acknowledged depends on a router's disk (kept.go), and all that it knows about owners and leaders is a guess. It may send a batch
 // twice, or to the wrong group. That is safe, since only a group's ledger calls a reading saved or late, and
 // only from entries that are committed.
+//
+// In this package a group's leader is its writer. A reading is live while its second is not sealed, delayed while late_s can still
+// save it, and old after that, when it can only be looked up.
 package router
 
 import (

@@ -76,9 +76,8 @@ func (r *Router) spareIfStuck(now node.Now, q *sendQueue, b *batch) {
 	}
 }
 
-// Shed turns readings away for a reason of the caller's, and tells their groups. Any that have waited past their own
-// second's seal count against the oldest second that is open, since that second's readings are waiting behind them.
-// Delayed ones count only against their own.
+// Shed turns readings away for a reason of the caller's, and tells their groups. Readings that have waited past their own second's seal count against
+// the oldest second that is open, since that second's readings are waiting behind them. Delayed readings count only against their own second.
 func (r *Router) Shed(now node.Now, readings []reading.Reading) []reading.Status {
 	oldest, newest := r.oldBefore(now)+1, reading.SecondOf(r.Schedule.Clock(now)+limits.MaxReadingAheadMS)
 	ages := r.ages(now)

@@ -16,9 +16,10 @@ import (
 // A delayed reading that is shed counts against its own second, in a frame of its cell's home.
 
 const (
-	// The first lot of a second in each round has so many readings, and each further one twice as many as the last.
+	// The first lot of a second in each round has firstLot readings, and each further lot twice as many as the last.
 	firstLot = 64
-	// A group is told of the lots of so many seconds in a round, newest first. The others go on growing, so a backlog of hours costs little to shed.
+	// A group is told of the lots of lotSecondsPerRound seconds in a round, newest first. The
+	// other seconds' lots go on growing, so a backlog of hours costs little to shed.
 	lotSecondsPerRound = 32
 	// Lots may take this part of a stated uplink, and save it up for lotsSavedUp.
 	lotsPart, lotsSavedUp = 0.1, 2 * time.Second
@@ -42,7 +43,7 @@ func (b *LotBudget) Take(now node.Now, width float64, lot *packed.ShedLot, copie
 	return true
 }
 
-// A shedLot is one that may still grow.
+// A shedLot is a lot of shed delayed readings that may still grow.
 type shedLot struct {
 	packed.ShedLot
 	cells frame.ShedCells

@@ -24,12 +24,14 @@ import (
 // Credit is what OpenStreetMap's licence asks of whatever is made from its data.
 const Credit = "© OpenStreetMap contributors, ODbL"
 
+// A node is an OpenStreetMap node: one point of a way.
 type node struct {
 	id     int64
 	at     grid.Point
 	placed bool // a way's nodes have their positions only in some files
 }
 
+// A way is an OpenStreetMap way, which may be a road.
 type way struct {
 	id     int64
 	nodes  []node

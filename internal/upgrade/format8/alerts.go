@@ -75,6 +75,7 @@ func RetiredRules(records map[string][]byte) (rules [][]byte) {
 	return rules
 }
 
+// savedAlerts is the state of one query's alerts, as 0.9.0 stored it.
 type savedAlerts struct {
 	CreatedMS    int64          `json:"created_ms"`
 	EndMS        int64          `json:"end_ms"`

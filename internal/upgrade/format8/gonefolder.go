@@ -124,7 +124,7 @@ func readMove(ctx context.Context, h *history.History, comparable map[string][]r
 	return bins, someGone, err
 }
 
-// lastEnd returns that of a folder's last bin.
+// lastEnd returns the end of a folder's last bin.
 func lastEnd(ctx context.Context, h *history.History) (end reading.Second, _ error) {
 	midnights, err := h.Days(ctx)
 	for i := len(midnights) - 1; i >= 0 && end == 0 && err == nil; i-- {

@@ -154,6 +154,7 @@ type comparison struct {
 
 type totals struct{ count, sum uint64 }
 
+// A comparedBin is one bin's totals in this cluster's folder and in the other cluster's.
 type comparedBin struct {
 	theirs, ours totals
 	copied       bool // this cluster has some of the other's rows

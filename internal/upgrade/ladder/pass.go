@@ -40,7 +40,7 @@ type pass struct {
 	kept, made   int
 }
 
-// A wantedSecond is one with missing frames.
+// A wantedSecond is a second whose later frames are missing.
 type wantedSecond struct {
 	delays []reading.Second
 	copies map[identity]firstCopy

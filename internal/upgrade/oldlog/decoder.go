@@ -88,7 +88,7 @@ type chunk struct {
 	news    []byte // the records of the vehicles that are not in the dictionary
 }
 
-// read reads a batch's next chunk, which follows a dictionary of so many vehicles.
+// read reads a batch's next chunk, which follows a dictionary with the given number of vehicles.
 func (c *chunk) read(r *bitpack.Reader, count, rowSize int, vehicles uint64) {
 	numbers, number, known := c.numbers[:count], c.number, vehicles
 	r.Column(numbers)

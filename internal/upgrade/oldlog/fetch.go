@@ -17,10 +17,11 @@ import (
 
 const (
 	chunkBytes = 64 << 10
-	// A request is repeated once a second. After so many tries the next voter is asked, from the start, since its file may differ.
+	// A request is repeated once a second. After triesEach tries the next voter is asked, from the start, since its file may differ.
 	triesEach = 3
 )
 
+// A fetch is the state of copying an old log from another station.
 type fetch struct {
 	wire.OldLogRequest
 	from  city.StationID

@@ -43,6 +43,7 @@ type record struct {
 	Runs    cbor.RawMessage  `cbor:"9,keyasint,omitempty"` // A record with these is of no log. From format 2 on, each segment has one.
 }
 
+// An entry is one entry of an old Raft log.
 type entry struct {
 	_      struct{} `cbor:",toarray"`
 	Term   uint64
@@ -55,6 +56,7 @@ type base struct {
 	Short    bool      `cbor:"6,keyasint"`
 }
 
+// A snapshot is the state with which an old Raft log begins.
 type snapshot struct {
 	At      view.OldPosition `cbor:"1,keyasint"`
 	Members struct {

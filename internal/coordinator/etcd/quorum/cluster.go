@@ -17,7 +17,8 @@ type Founding struct {
 // Founded notes that the member has applied the row that creates a cluster.
 func (m *Member) Founded(cluster string) { m.own.Founding = Founding{cluster, true} }
 
-// disowns reports whether the other's log cannot be of the same cluster as s. One that merely lacks the row may be from before it.
+// disowns reports whether the other member's log cannot belong to the same cluster as s. A log
+// that merely lacks the cluster's row may be from before that row was written.
 func (s *Status) disowns(other *Status) bool {
 	switch {
 	case !s.Committed || other.Cluster == s.Cluster:

@@ -14,8 +14,8 @@ import (
 // records have changed since, and the leader refuses it.
 
 const (
-	// The coordinators keep every version of a record for a while, and send each to all mergers and gateways.
-	// So however many alerts there are, the owner writes at most so often, and about so much.
+	// The coordinators keep every version of a record for a while, and send each to all mergers and gateways. So
+	// however many alerts there are, the owner writes at most once in writeEvery, and about bytesPerSecond.
 	writeEvery     = 20 * time.Millisecond
 	bytesPerSecond = 1 << 20
 	recordOverhead = 1 << 10

@@ -68,7 +68,7 @@ func (r *Ruler) read(now node.Now) bool {
 	return len(r.readable) > 0
 }
 
-// eventsPerRead is one for a rule on a network, so that the ruler's other work waits for at most one table.
+// eventsPerRead is 1 for a rule on a network, so that the ruler's other work waits for at most one table.
 func (w *rule) eventsPerRead() int {
 	if w.OnNetwork {
 		return 1

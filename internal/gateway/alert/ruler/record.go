@@ -196,7 +196,7 @@ func (r *Ruler) applyRule(now node.Now, key string, text []byte) {
 	}
 }
 
-// ruleOf returns the rule that has a text, or nil. One that is new to the ruler counts as retired.
+// ruleOf returns the rule that has a text, or nil. A rule that is new to the ruler counts as retired.
 func (r *Ruler) ruleOf(text []byte) *rule {
 	if w := r.byKey[keyOf(text)]; w != nil || len(text) == 0 {
 		return w

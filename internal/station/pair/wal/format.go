@@ -39,6 +39,7 @@ func isSegment(name string) bool {
 	return name == fmt.Sprintf(nameFormat, run, sequence)
 }
 
+// A header begins each segment.
 type header struct {
 	station  city.StationID
 	sequence uint64
@@ -47,7 +48,7 @@ type header struct {
 	previous int64  // the length of the batches in the segment before
 }
 
-// appendTo also returns the checksum from which the segment's batches' continue.
+// appendTo encodes the header. It also returns the salt: the checksum from which the checksums of the segment's batches continue.
 func (h header) appendTo(b []byte) (_ []byte, salt uint32) {
 	b = le.AppendUint32(append(b, magic...), uint32(h.station))
 	for _, n := range [...]uint64{h.sequence, h.run, h.oldest, uint64(h.previous)} {
@@ -65,7 +66,7 @@ func parseHeader(b []byte) (h header, salt uint32, ok bool) {
 	return h, salt, ok && !r.Failed && salt == crc32.Checksum(b[:headerSize-4], castagnoli)
 }
 
-// appendRecord needs each entry's place in its second.
+// appendRecord encodes a change. place gives each entry's index within its second.
 func appendRecord(b []byte, c *Change, place func(reading.Second) uint32) []byte {
 	b = le.AppendUint32(le.AppendUint32(b, uint32(c.ID.Group)), c.ID.Number)
 	b = le.AppendUint64(le.AppendUint64(b, uint64(c.CutThrough)), uint64(c.DropFrom))
@@ -79,7 +80,7 @@ func appendRecord(b []byte, c *Change, place func(reading.Second) uint32) []byte
 	return b
 }
 
-// apply enters a batch's records in the index. They end at an offset in a segment.
+// apply enters a batch's records in the index. The records end at offset end in segment s.
 func (l *Log) apply(records []byte, s *segment, end int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -102,7 +103,7 @@ func (l *Log) apply(records []byte, s *segment, end int64) {
 			second, place, size, sum := r.Second(), int(r.Uint32()), r.Uint32(), r.Uint32()
 			at := location{s, end - int64(len(r.Rest)), size, sum}
 			r.Bytes(size)
-			// Without the entries before it, it is of a second that was cut or moved since, or the disk is damaged.
+			// An entry whose predecessors are missing belongs to a second that has since been cut or moved, or else the disk is damaged.
 			s.entries++
 			if place == len(k.seconds[second]) {
 				k.seconds[second] = append(k.seconds[second], at)

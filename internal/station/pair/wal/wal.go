@@ -64,18 +64,21 @@ type Log struct {
 	logs  map[epoch.ID]*index
 }
 
+// An index is what the segments hold of one epoch's log: its state, and where each entry lies.
 type index struct {
 	state      []byte
 	cutThrough reading.Second
 	seconds    map[reading.Second][]location
 }
 
+// A location is where one entry lies on the disk, with its checksum.
 type location struct {
 	segment   *segment
 	offset    int64
 	size, sum uint32
 }
 
+// A segment is one file of the log. Files are reused, so a file may end with bytes of an earlier segment.
 type segment struct {
 	name     string
 	sequence uint64
