@@ -207,8 +207,13 @@ func (c *call) collectInner(g *Collector, q *Query) {
 	}
 }
 
+func (c *call) readsSectors(q *Query) bool { return len(c.sectored.shares) > 0 && q.readsSectors() }
+
 func (c *call) collectBorder(g *Collector, q *Query) {
-	bySector := len(c.sectored.shares) > 0 && q.readsSectors()
+	bySector := c.readsSectors(q)
+	if bySector {
+		clear(g.sectors.byCohort[:])
+	}
 	for n, b := range q.border {
 		const ahead = 6
 		if n+ahead < len(q.border) && !bySector {
@@ -232,10 +237,8 @@ func (c *call) collectBorder(g *Collector, q *Query) {
 		}
 		s := &c.sectored.shares[c.sectored.index[shares.first]]
 		one, other := s.within(headings)
-		g.unsorted.AddMatching(clip, &s.Share, int(one.first), int(one.last), &q.Filter, q.course, bend)
-		if other.first < other.last {
-			g.unsorted.AddMatching(clip, &s.Share, int(other.first), int(other.last), &q.Filter, q.course, bend)
-		}
+		g.sectors.add(clip, s, one, q, bend)
+		g.sectors.add(clip, s, other, q, bend)
 		if q.needs&noClass != 0 {
 			c.collectUnjudged(g, q, shares, clip, bend)
 		} else if headless := int(s.starts[1]); headless > 0 {

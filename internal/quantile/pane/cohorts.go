@@ -8,7 +8,7 @@ import (
 )
 
 // A pane of few readings also has their moments by cohort. Tiles and selections keep only speeds, so that takes a second
-// reading of the shares. It is left out where there are so many readings that no one vehicle can matter.
+// reading of the shares, unless they are sectored. It is left out where there are so many readings that no one vehicle can matter.
 
 // MostCohortedPerSecond is how many readings a pane may have for each of its seconds, and still get cohorts.
 // In any other, a vehicle that reports 100 times a second is under a fifth of the readings, which is too little to make a jam.
@@ -100,20 +100,16 @@ func (c *call) finish(g *Collector, q *Query, p sketch.Pane) sketch.Pane {
 			g.cohorts.addWhole(&c.shares[i], 0, len(c.shares[i].Speeds), &q.Filter)
 		}
 	}
-	bySector := len(c.sectored.shares) > 0 && q.readsSectors()
+	if c.readsSectors(q) {
+		g.cohorts.cohorts.Add((*reading.Cohorts)(g.sectors.byCohort[1:]))
+		return g.finish(p, true)
+	}
 	for _, b := range q.border {
 		shares := c.tileShares[b.tile]
 		if shares.first == shares.last {
 			continue
 		}
-		clip, bend, headings := q.clipOf(b)
-		if bySector {
-			s := &c.sectored.shares[c.sectored.index[shares.first]]
-			one, other := s.within(headings)
-			g.cohorts.add(clip, &s.Share, int(one.first), int(one.last), &q.Filter, q.course, bend)
-			g.cohorts.add(clip, &s.Share, int(other.first), int(other.last), &q.Filter, q.course, bend)
-			continue
-		}
+		clip, bend, _ := q.clipOf(b)
 		for i := shares.first; i < shares.last; i++ {
 			g.cohorts.add(clip, &c.shares[i], 0, len(c.shares[i].Speeds), &q.Filter, q.course, bend)
 		}

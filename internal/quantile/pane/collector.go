@@ -17,7 +17,7 @@ type Collector struct {
 	builder   *sketch.Builder
 	unclipped []unclipped
 	clipped   area.Selection
-	unsorted  area.Selection // from sectored shares
+	sectors   sectorReader
 	unjudged  unjudgedCounter
 	cohorts   cohortCounter
 	added     []added
@@ -42,7 +42,7 @@ func (c *Collector) Release() {
 
 // Within limits the collector's time. A pane that it makes after the box has expired lacks readings.
 func (c *Collector) Within(box *timebox.Box) {
-	c.clipped.Box, c.unsorted.Box, c.unjudged.headless.Box, c.unjudged.classless.Box = box, box, box, box
+	c.clipped.Box, c.sectors.selection.Box, c.unjudged.headless.Box, c.unjudged.classless.Box = box, box, box, box
 	c.cohorts.selection.Box = box
 }
 
@@ -119,7 +119,7 @@ func (c *Collector) selectReadings() {
 	}
 	c.unclipped = c.unclipped[:0]
 	c.builder.AddStopped(c.clipped.Select(c.builder.AddSpeeds))
-	moving, stopped := c.unsorted.SelectAll()
+	moving, stopped := c.sectors.take()
 	c.builder.AddMoving(moving)
 	c.builder.AddStopped(stopped)
 }

@@ -3,6 +3,7 @@ package pane
 import (
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/area"
 	"github.com/gridline/gridline/internal/quantile/parallel"
 	"github.com/gridline/gridline/internal/quantile/prefetch"
 )
@@ -93,4 +94,59 @@ func (s *sectoredShare) within(h reading.Headings) (_, _ interval) {
 		return interval{first, end}, interval{}
 	}
 	return interval{first, int32(s.starts[reading.NumSectors])}, interval{int32(s.starts[1]), min(end, first)}
+}
+
+// A sectorReader takes one query's readings from sectored shares. Nearly all such queries are streets, whose panes need cohorts.
+// So it has the selection tell which readings it takes, and finds their speeds and their cohorts in one pass.
+type sectorReader struct {
+	selection area.Selection
+	lists     []sectorList
+	moving    []reading.Speed
+	byCohort  [reading.NumCohorts + 1]reading.Moments // of what has been taken since it was cleared
+}
+
+type sectorList struct {
+	speeds     []reading.Speed
+	attributes []reading.Attributes
+}
+
+// add is Selection.AddMatching.
+func (r *sectorReader) add(clip area.Clip, s *sectoredShare, in interval, q *Query, bend *area.Bend) {
+	for first := int(in.first); first < int(in.last); first += len(area.Ordinals) {
+		end := min(int(in.last), first+len(area.Ordinals))
+		numbered := frame.Share{Speeds: area.Ordinals[:end-first], X: s.X[first:end], Y: s.Y[first:end], Attributes: s.Attributes[first:end]}
+		r.selection.AddMatching(clip, &numbered, 0, end-first, &q.Filter, q.course, bend)
+		r.lists = append(r.lists, sectorList{s.Speeds[first:end], numbered.Attributes})
+		prefetch.Start(s.Speeds[first:end])
+	}
+}
+
+// take returns the readings that count of all that was added, and empties the reader. The speeds are valid until the next call.
+func (r *sectorReader) take() (moving []reading.Speed, stopped int) {
+	if len(r.lists) == 0 {
+		return nil, 0
+	}
+	lists, taken := r.lists, 0
+	r.moving = r.moving[:0]
+	r.selection.Select(func(ordinals []reading.Speed) {
+		r.note(lists[0], ordinals)
+		lists, taken = lists[1:], taken+len(ordinals)
+	})
+	clear(r.lists)
+	r.lists = r.lists[:0]
+	return r.moving, taken - len(r.moving)
+}
+
+func (r *sectorReader) note(list sectorList, ordinals []reading.Speed) {
+	n, moving := len(r.moving), extended(r.moving, len(ordinals))
+	for _, ordinal := range ordinals {
+		speed := list.speeds[ordinal-1]
+		moving[n] = speed
+		n += int(-uint32(speed) >> 31)
+		m := &r.byCohort[list.attributes[ordinal-1].Cohort()%(reading.NumCohorts+1)]
+		m.Count++
+		m.Sum += uint64(speed)
+		m.Squares += uint64(speed) * uint64(speed)
+	}
+	r.moving = moving[:n]
 }
