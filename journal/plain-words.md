@@ -161,7 +161,7 @@ Fields such as `Masks.Spans` keep theirs, since rows are coded by name. Users se
 
 | option | |
 |---|---|
-| Rewrite the worst files whole | Tried on 12 files. It reads best, but riddles were spread thinly: the worst file scored 12.7 and the mean was 5.0, so 200 files would have mended a sixth of a random draw. |
+| Rewrite the worst files whole | Tried on 13 files. It reads best, but riddles were spread thinly: the worst file scored 12.7 and the mean was 5.0, so 200 files would have mended a sixth of a random draw. |
 | **Find the worst comments in all files, and rewrite each beside its declaration** | Chosen. |
 | A lint against pronouns | A third pass, with looser patterns, found mostly sound sentences. A lint would be noise. |
 
@@ -170,7 +170,7 @@ About 1,900 of the product's comments were rewritten, and 72 structs got their f
 
 | in the product's Go | before | after |
 |---|---|---|
-| score | 5.0 | 3.3 |
+| score | 5.0 | 3.4 |
 | files that score over 8 | 19 | 1 |
 | "those" in 1,000 words | 4.2 | 1.0 |
 | words | 267,000 | 272,000 |
