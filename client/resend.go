@@ -37,6 +37,7 @@ type attempt struct {
 	tries     int          // how many attempts came before it
 	charged   bool         // to the retry budget
 	notAt     *stationLink // where the last one failed
+	scouts    bool         // it has failed so often that it tries the scout
 	notBefore time.Time
 
 	copies int // that wait for an ack
@@ -100,18 +101,13 @@ func (a *attempt) isSurelyEarly(i int32) bool {
 func (r *route) start(now time.Time, a *attempt) {
 	a.attempts++
 	if !r.trySend(now, a) {
-		r.waiting = append(r.waiting, a)
+		r.waiting.add(a)
 		r.setTimer()
 	}
 }
 
-// compare orders the attempts that wait. A resend keeps its submission's place, since behind a backlog it could wait until it is given up.
-func (a *attempt) compare(other *attempt) int {
-	return cmp.Or(cmp.Compare(a.priority, other.priority), a.began.Compare(other.began), cmp.Compare(min(other.tries, 1), min(a.tries, 1)))
-}
-
 func (r *route) setTimer() {
-	if !r.timerSet && len(r.waiting) > 0 {
+	if !r.timerSet && len(r.waiting.attempts) > 0 {
 		r.timerSet = true
 		time.AfterFunc(max(pollInterval, min(pollCosts*r.lastPoll, longestLivePause)), func() {
 			r.lock()
@@ -126,19 +122,22 @@ func (r *route) setTimer() {
 func (r *route) sendWaiting() {
 	defer r.setTimer()
 	now := time.Now()
-	if r.fatal == nil && now.Sub(r.polledAt) < r.cutOffInterval() && r.pick(now, nil) == nil && r.own.pick(now, nil) == nil {
+	if r.fatal == nil && now.Sub(r.polledAt) < r.giveUpInterval() && r.pick(now, nil) == nil && r.own.pick(now, nil) == nil {
 		return
 	}
-	for _, a := range r.waiting {
-		a.priority = r.priority(now, a)
+	priority, send := func(a *attempt) int64 { return r.priority(now, a) }, func(a *attempt) bool { return r.trySend(now, a) }
+	// Priorities change only when a second is sealed.
+	if r.fatal != nil || r.liveFrom(now) != r.liveFrom(r.allSeenAt) || now.Sub(r.allSeenAt) >= r.giveUpInterval() {
+		r.allSeenAt = now
+		r.waiting.lookAtAll(priority, send)
+	} else {
+		r.waiting.look(now, priority, send)
 	}
-	slices.SortStableFunc(r.waiting, (*attempt).compare)
-	r.waiting = slices.DeleteFunc(r.waiting, func(a *attempt) bool { return r.trySend(now, a) })
 	r.polledAt, r.lastPoll = now, time.Since(now)
 }
 
-// cutOffInterval is how often the attempts that wait are looked at while no station is connected, when all that can happen is that some are given up.
-func (s *Sender) cutOffInterval() time.Duration {
+// giveUpInterval is how often the attempts that cannot be sent are looked at, since some may have to be given up.
+func (s *Sender) giveUpInterval() time.Duration {
 	return min(cmp.Or(s.options.GiveUpAfter/10, longestLivePause), longestLivePause)
 }
 
@@ -263,7 +262,7 @@ func (r *route) retry(now time.Time, a *attempt, link *stationLink, broken bool)
 	with := func(status ReadingStatus, from int64) *attempt {
 		next := newAttempt(a.submission, slices.DeleteFunc(slices.Clone(a.indexes), func(i int32) bool { return a.statuses[i] != status || a.readings[i].Time < from }))
 		next.tries = a.tries + 1
-		next.notAt = link
+		next.notAt, next.scouts = link, next.tries >= mostAvoided
 		// What a broken connection had is lost, so sending it elsewhere adds no load.
 		next.charged = !broken || a.tries > 0
 		return next

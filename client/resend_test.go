@@ -26,7 +26,7 @@ func TestALiveReadingIsNotPutOffForLongHoweverOftenItHasFailed(t *testing.T) {
 	a := newAttempt(sub, []int32{0})
 	a.tries = 8
 	s.retry(now, a, nil, false)
-	if pause := s.waiting[0].notBefore.Sub(now); pause > time.Second {
+	if pause := s.waiting.attempts[0].notBefore.Sub(now); pause > time.Second {
 		t.Errorf("it waits for %v", pause)
 	}
 }
@@ -43,20 +43,20 @@ func TestAResendDoesNotWaitBehindALaterBacklog(t *testing.T) {
 	unknown := old(now.Add(-time.Second), Unknown)
 	s.retry(now, unknown, nil, false)
 	s.sendWaiting()
-	if len(s.waiting) != 4 || s.waiting[0].submission != unknown.submission {
-		t.Errorf("it is not the first of the %d that wait", len(s.waiting))
+	if len(s.waiting.attempts) != 4 || s.waiting.attempts[0].submission != unknown.submission {
+		t.Errorf("it is not the first of the %d that wait", len(s.waiting.attempts))
 	}
 }
 
 func TestAResendDoesNotWaitBehindTheRestOfItsOwnSubmission(t *testing.T) {
 	s := idleRoute()
 	sub := s.submit(make([]Reading, 3*MaxBatch), false, func([]ReadingStatus) {})
-	first := s.waiting[0]
-	s.waiting = s.waiting[1:]
+	first := s.waiting.attempts[0]
+	s.waiting.attempts = s.waiting.attempts[1:]
 	sub.statuses[0] = Unknown
 	s.retry(time.Now(), first, nil, false)
 	s.sendWaiting()
-	if place := slices.IndexFunc(s.waiting, func(a *attempt) bool { return a.tries > 0 }); place != 0 {
+	if place := slices.IndexFunc(s.waiting.attempts, func(a *attempt) bool { return a.tries > 0 }); place != 0 {
 		t.Errorf("it waits behind %d batches that were never sent", place)
 	}
 }

@@ -15,8 +15,9 @@ type route struct {
 	links       []*stationLink
 	scout       scout
 	budget      retryBudget
-	uplinkLimit int           // the limit of the uplink that was last adjusted
-	waiting     []*attempt    // for a station, for their pause to end, for room in a window, or for the budget
+	uplinkLimit int // the limit of the uplink that was last adjusted
+	waiting     waitingList
+	allSeenAt   time.Time     // when the waiting attempts were last all checked
 	polledAt    time.Time     // when the waiting attempts were last checked
 	lastPoll    time.Duration // how long the check took
 	timerSet    bool

@@ -93,7 +93,7 @@ func (r *route) pick(now time.Time, notAt *stationLink) *stationLink {
 // pickFor is pick for an attempt. An attempt that keeps failing tries the scout too, since stations that save other readings are not
 // avoided. While a writer's route has no station that is connected, it borrows the stations of the sender's own route.
 func (r *route) pickFor(now time.Time, a *attempt) *stationLink {
-	if a.tries >= mostAvoided {
+	if a.scouts {
 		if l := r.pickScout(now, a.notAt); l != nil {
 			return l
 		}
@@ -137,7 +137,7 @@ func (r *route) dial(now time.Time, l *stationLink) {
 			stream.fail(net.ErrClosed)
 		case stream != nil && r != r.own && r.places.Load() == nil:
 			r.beginRouting()
-		case len(r.waiting) > 0 && r.pick(time.Now(), nil) != nil:
+		case len(r.waiting.attempts) > 0 && r.pick(time.Now(), nil) != nil:
 			r.sendWaiting()
 		}
 		r.hangUpIfDismissed(l)

@@ -166,11 +166,11 @@ func (s *Sender) routeFor(c *city.City, stations []api.CityStation, i int) (urls
 // beginRouting is called when the first writer has been reached. A large submission may still be waiting for the sender's own stations.
 func (s *Sender) beginRouting() {
 	s.places.Store(s.known)
-	now, waiting := time.Now(), s.own.waiting
-	s.own.waiting = nil
+	now, waiting := time.Now(), s.own.waiting.attempts
+	s.own.waiting = waitingList{}
 	for _, a := range waiting {
 		if a.tries > 0 {
-			s.own.waiting = append(s.own.waiting, a)
+			s.own.waiting.add(a)
 			continue
 		}
 		for _, share := range s.divide(a.submission, a.indexes, s.liveFrom(now)) {
