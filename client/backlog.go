@@ -17,25 +17,50 @@ const (
 	smallestWindow, largestWindow = 2 * MaxBatch, 16 * MaxBatch
 	// An ack is prompt if it comes within promptSilences times SendOptions.Silence.
 	promptSilences = 2
+	// A station is in trouble if it has failed more than mostFailed of the backlog's readings, over about the last failedSpan.
+	// It can do nothing about a group that is down or has a new writer, and each batch has some readings of that group.
+	mostFailed, failedSpan = 0.25, time.Second
 	// askEvery is how often, at most, a sender asks whether late_s has been raised.
 	askEvery = 30 * time.Second
 )
 
 // A backlogWindow is how many readings of a backlog may wait for one station's ack, so that they never fill the connection ahead
-// of live ones. Like TCP's, it grows while it is the limit and all is well, and is halved once for each round trip with a sign of trouble.
+// of live ones. Like TCP's, it grows while it is the limit and all is well, and is halved once for each round trip in which the station is in trouble.
 type backlogWindow struct {
 	size, used  int
 	halvedAt    time.Time
 	full        bool      // an attempt waits for room
-	closedUntil time.Time // after the station has shed readings, since it would only shed the rest of the backlog too
+	closedUntil time.Time // after the station has shed many readings, since it would only shed the rest of the backlog too
+
+	acked, failed float64 // readings, which fade
+	ackedAt       time.Time
 }
+
+// note counts the readings that a batch has left Shed or Unknown. All have failed if the ack was slow, unless a group that did not answer explains that.
+func (w *backlogWindow) note(statuses []ReadingStatus, now time.Time, prompt bool) (failed int) {
+	for _, status := range statuses {
+		if status == Shed || status == Unknown {
+			failed++
+		}
+	}
+	if !prompt && !slices.Contains(statuses, Unknown) {
+		failed = len(statuses)
+	}
+	kept := math.Exp(-float64(now.Sub(w.ackedAt)) / float64(failedSpan))
+	w.acked, w.failed, w.ackedAt = kept*w.acked+float64(len(statuses)), kept*w.failed+float64(failed), now
+	return failed
+}
+
+// takesMost reports whether the station has been sent a backlog, and is not in trouble with it.
+func (w *backlogWindow) takesMost() bool { return w.failed < mostFailed*w.acked }
 
 // release takes the statuses of a batch, and reports whether attempts that wait for room should now be sent.
 func (w *backlogWindow) release(statuses []ReadingStatus, sent, now time.Time, prompt bool) bool {
 	w.used -= len(statuses)
-	switch trouble := !prompt || slices.Contains(statuses, Shed) || slices.Contains(statuses, Unknown); {
+	failed := w.note(statuses, now, prompt)
+	switch {
 	case sent.Before(w.halvedAt): // It speaks of the window as it was.
-	case trouble:
+	case failed > 0 && !w.takesMost():
 		w.size, w.halvedAt = max(w.size/2, smallestWindow), now
 	case w.full:
 		w.size = min(w.size+len(statuses), largestWindow)

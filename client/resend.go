@@ -285,7 +285,9 @@ func (r *route) retry(now time.Time, a *attempt, link *stationLink, broken bool)
 		return
 	}
 	if next := with(Shed, r.savableFrom(now)); len(next.indexes) > 0 {
-		link.window.closedUntil = now.Add(firstPause)
+		if !link.window.takesMost() {
+			link.window.closedUntil = now.Add(firstPause)
+		}
 		r.pause(now, next)
 		r.start(now, next)
 	}

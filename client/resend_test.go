@@ -100,3 +100,44 @@ func TestEveryShardHasAStandInOutsideItsDistrict(t *testing.T) {
 		}
 	}
 }
+
+// windowAfter returns a window's size after ten round trips, in each of which it is filled with batches that get the same ack.
+func windowAfter(size int, took time.Duration, failed int, status ReadingStatus) int {
+	w, now := backlogWindow{size: size}, time.Now()
+	ack := append(slices.Repeat([]ReadingStatus{status}, failed), slices.Repeat([]ReadingStatus{Saved}, MaxBatch-failed)...)
+	for range 10 {
+		sent := now
+		now = now.Add(took)
+		for w.used = w.size; w.used > 0; {
+			w.full = true
+			w.release(ack, sent, now, took < time.Second)
+		}
+		w.release([]ReadingStatus{status}, now, now, true) // a resend, which has only readings that have failed
+	}
+	return w.size
+}
+
+func TestABacklogIsSlowedForAStationsTroubleButNotForOneGroups(t *testing.T) {
+	const prompt, slow = 300 * time.Millisecond, 2500 * time.Millisecond
+	for name, c := range map[string]struct {
+		took   time.Duration
+		failed int
+		status ReadingStatus
+		slowed bool
+	}{
+		"a new writer has yet to read the oldest seconds": {prompt, MaxBatch / 100, Unknown, false},
+		"one group of twelve is down":                     {slow, MaxBatch / 12, Unknown, false},
+		"one group of twelve sheds":                       {prompt, MaxBatch / 12, Shed, false},
+		"half is shed":                                    {prompt, MaxBatch / 2, Shed, true},
+		"half is unknown":                                 {slow, MaxBatch / 2, Unknown, true},
+		"all is saved, but slowly":                        {slow, 0, Saved, true},
+	} {
+		want := largestWindow
+		if c.slowed {
+			want = smallestWindow
+		}
+		if got := windowAfter(4*MaxBatch, c.took, c.failed, c.status); got != want {
+			t.Errorf("%s: the window is %d, want %d", name, got, want)
+		}
+	}
+}
