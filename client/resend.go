@@ -262,7 +262,9 @@ func (r *route) retry(now time.Time, a *attempt, link *stationLink, broken bool)
 	with := func(status ReadingStatus, from int64) *attempt {
 		next := newAttempt(a.submission, slices.DeleteFunc(slices.Clone(a.indexes), func(i int32) bool { return a.statuses[i] != status || a.readings[i].Time < from }))
 		next.tries = a.tries + 1
-		next.notAt, next.scouts = link, next.tries >= mostAvoided
+		if !r.staysAtWriter(now, next, link) {
+			next.notAt, next.scouts = link, next.tries >= mostAvoided
+		}
 		// What a broken connection had is lost, so sending it elsewhere adds no load.
 		next.charged = !broken || a.tries > 0
 		return next

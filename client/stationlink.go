@@ -19,6 +19,10 @@ const (
 	// For this long after a station has shed a part of a batch, it is taken to be busy rather than broken. Another station
 	// would have to forward the same readings to the same groups, which costs more just when there is no room.
 	busySpan = 5 * time.Second
+	// For this long after a station has saved a reading, what it leaves Unknown of a resend is taken to be the trouble of that reading's group.
+	savingSpan = 5 * time.Second
+	// A reading that is not live is sent so many times to a writer that saves others. Then the sender doubts that it knows the writer.
+	triesAtWriter = 8
 	// Once mostAvoided stations are avoided, they probably share one trouble, so a scout is tried instead of the next station.
 	mostAvoided = 3
 	// A token counts as invalid once mostRefusals stations have refused it, unless some station has accepted it.
@@ -34,8 +38,9 @@ type stationLink struct {
 	window     backlogWindow
 	avoidUntil time.Time
 	busyUntil  time.Time
-	dismissed  bool // it was the scout, and has not been needed since
-	silences   int  // how many times SendOptions.Silence has passed since the last ack
+	savedAt    time.Time // when it last saved a reading
+	dismissed  bool      // it was the scout, and has not been needed since
+	silences   int       // how many times SendOptions.Silence has passed since the last ack
 
 	dialling  bool
 	dialledAt time.Time
@@ -44,15 +49,20 @@ type stationLink struct {
 
 func (l *stationLink) isConnected() bool { return l.stream != nil && l.stream.Err() == nil }
 
+func (l *stationLink) isSaving(now time.Time) bool { return now.Sub(l.savedAt) < savingSpan }
+
 // noteAck takes the statuses of a batch. That a busy station leaves resends Unknown says nothing of how it does with live readings.
 func (l *stationLink) noteAck(now time.Time, statuses []ReadingStatus, live bool) {
 	l.silences = 0
 	if live && slices.Contains(statuses, Shed) && slices.Contains(statuses, Saved) {
 		l.busyUntil = now.Add(busySpan)
 	}
+	if slices.ContainsFunc(statuses, func(s ReadingStatus) bool { return s.Plain() == Saved }) {
+		l.savedAt = now
+	}
 	if slices.ContainsFunc(statuses, func(s ReadingStatus) bool { return s != Unknown }) {
 		l.avoidUntil = time.Time{}
-	} else if live || now.After(l.busyUntil) {
+	} else if live || now.After(l.busyUntil) && !l.isSaving(now) {
 		l.avoidUntil = now.Add(avoidSpan)
 	}
 }
@@ -88,6 +98,11 @@ func (r *route) pick(now time.Time, notAt *stationLink) *stationLink {
 		working = r.pickScout(now, notAt)
 	}
 	return cmp.Or(working, avoided, last)
+}
+
+// staysAtWriter reports whether a resend goes to the station that has just failed it. Any other would only forward it there.
+func (r *route) staysAtWriter(now time.Time, next *attempt, link *stationLink) bool {
+	return r != r.own && len(r.links) > 0 && link == r.links[0] && link.isSaving(now) && next.newest < r.liveFrom(now) && next.tries < triesAtWriter
 }
 
 // pickFor is pick for an attempt. An attempt that keeps failing tries the scout too, since stations that save other readings are not

@@ -117,3 +117,35 @@ func TestAFirstSubmissionThatIsLargeIsRoutedWhileItWaits(t *testing.T) {
 	connectedSender(t, client.SendOptions{}, entry).Submit(readings, func([]client.ReadingStatus) {})
 	harness.Await(t, "most of it at the writer", func() bool { return c[1].count() >= 7*client.MaxBatch })
 }
+
+// A new writer leaves old readings unknown until it has read their seconds, and no other station can do better.
+func TestOldReadingsAreResentToAWriterThatSavesOthers(t *testing.T) {
+	t.Parallel()
+	const old = 10 * time.Minute
+	refusals := 0
+	c := startCentre(t)
+	c[1].mu.Lock()
+	c[1].status = func(r client.Reading) client.ReadingStatus {
+		if r.Vehicle == uint64(old) && refusals < 3 {
+			refusals++
+			return client.Unknown
+		}
+		return reading.SavedAfter(1)
+	}
+	c[1].mu.Unlock()
+	sender := connectedSender(t, client.SendOptions{ReportGrace: true, Silence: time.Hour}, c[0])
+	awaitSavers(t, sender, 0, 1, 2)
+	readings := readingsAged(2, old)
+	readings[0].Position.X, readings[1].Position.X, readings[1].Vehicle = 150_000, 150_000, 1
+	settled := make(chan []client.ReadingStatus, 1)
+	sender.Submit(readings, func(statuses []client.ReadingStatus) { settled <- statuses })
+	for len(settled) == 0 {
+		if got := savers(t, sender, 1); got[1] != 1 {
+			t.Fatalf("the writer's live readings went to station %d", got[1])
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	if status := (<-settled)[0]; status != reading.SavedAfter(1) {
+		t.Errorf("the old reading got the status of station %d", status.Age())
+	}
+}
