@@ -425,6 +425,23 @@ func TestAnIndexThatIsDamagedOnDiskIsMadeAgain(t *testing.T) {
 	}
 }
 
+// With a short grace that commit is a round, and on busy cores many batches miss it by a few milliseconds.
+func TestABatchThatJustMissesAnEarlyCloseWaitsForNoFurtherRound(t *testing.T) {
+	c := newCluster(t, 1, withLate, func(f *city.File) { f.GraceMS = 150 })
+	router := c.others(c.members(0)...)[0]
+	c.Impair(sim.Across(router.Name, c.members(0)[0].Name), sim.Conditions{Delay: 30 * ms})
+	c.Run(5 * sec)
+	for range 5 {
+		c.runTo(50 * ms)
+		result := router.offer(c.reading(0, c.Millis()-100))
+		c.runTo(250 * ms)
+		if len(*result) == 0 || asTold((*result)[0]) != savedDelayed {
+			t.Fatalf("100 ms after the seal its status is %v", *result)
+		}
+	}
+	c.audit(c.stop())
+}
+
 func TestReadingsThatComeAfterTheLastCommitAreDelayedAndHoldUpNoSeal(t *testing.T) {
 	for _, grace := range []time.Duration{500 * ms, 150 * ms} {
 		c := newCluster(t, 1, withLate, func(f *city.File) { f.GraceMS = int(grace / ms) })
