@@ -222,3 +222,15 @@ The rest is dialling, four times a second for each station. We left that, since 
 We thought that this was all, and were wrong. The [second run](measurements/machines/roadside-second.json) was void too, with 12.9% unsaved outside the district. One machine fell behind even before the power cut, and all three at the return.
 The benchmark's own batches, 27,000 a second on each, and the tunnels took 3.3 to 5.1 of their 6 cores on average. So the [third](measurements/machines/roadside-third.json) had twelve machines of 4 cores for the senders, with the same load, seed and timetable.
 Their lag was 8 ms at p99, and the run is valid. None of the three had a wrong answer. The stations that die were stopped with SIGSTOP and left so, and were drawn anew each time.
+
+## Hubs, late readings and a nation
+
+Written before the runs. Groups now sit on hubs, late readings count on arrival, and mergers need a shared store. None of that has run on more than one machine, where
+4,000 stations do not start and 20 M readings a second do not fit.
+
+1. Does `region` reach a p99 of 700 ms, where it had 809 and 1,080? If not, is it still the gateways?
+2. With a thousand machines, a station on each, does a hub of one core carry its 16 shards across real links? And is every answer right when a third of them, a merger and the leader lose power at a stadium's peak?
+3. Does `roadside` complete 99% of the windows outside its dark third, now that new members copy the spare's frames? It completed 86% of all.
+4. How much of `nation`'s p99 and of its tables' delay is the sharing of one machine's cores and disk? It gets six machines of 8 cores in three zones, 1.5 ms apart.
+
+A rehearsal on one machine comes first, and then the runs from small to large: `nation`, 48 machines with a station each, 4,000 stations on some 60, and the thousand.

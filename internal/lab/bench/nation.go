@@ -15,7 +15,7 @@ import (
 
 // In nation every vehicle reports to a supplier. There is one for each shard, though its readings come from everywhere.
 const (
-	shardsPerStation = 4
+	ShardsPerStation = 4 // in its data centre
 	batchingIn       = 5 // one supplier in this many sends a minute's readings at once
 	duplicateIn      = 100
 	signWidthM       = 20
@@ -23,7 +23,7 @@ const (
 
 // NationCity returns the city file of nation's data centre.
 func NationCity(stations int) city.File {
-	return city.File{BBox: nation.BBox(), Shards: shardsPerStation * stations}
+	return city.File{BBox: nation.BBox(), Shards: ShardsPerStation * stations}
 }
 
 func (p Profile) isNation() bool { return p.Segments > 0 }

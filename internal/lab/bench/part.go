@@ -41,6 +41,11 @@ func (p *Runner) Prepare(ctx context.Context) (err error) {
 	if p.Part.Count == 0 {
 		return nil
 	}
+	if p.Profile.isNation() {
+		if p.Target, err = supplierTarget(ctx, p.Target.City, p.Cluster); err != nil {
+			return err
+		}
+	}
 	p.model = p.Profile.model(p.Target.City)
 	p.stations = []int{}
 	for i := p.Part.Index; i < len(p.Target.URLs); i += p.Part.Count { // as city.Part assigns them
@@ -60,6 +65,11 @@ func (p *Runner) Prepare(ctx context.Context) (err error) {
 	if p.Profile.Routed && !p.Target.City.InDataCentre() { // There the senders ask the stations.
 		p.sender.SetCity(p.Target.Described)
 		go load.FollowCity(ctx, p.Cluster, p.sender.SetCity)
+	}
+	if p.leads() && p.Profile.isNation() {
+		if err := p.queryLoad.registerNetwork(ctx); err != nil {
+			return err
+		}
 	}
 	return p.queryLoad.registerInitial(ctx, p.callsAtOnce())
 }

@@ -80,11 +80,6 @@ func newQueryLoad(p Profile, part Part, m *world, options client.Options) (*quer
 
 // registerInitial registers the queries that are there from the start, and subscribes to them until ctx ends.
 func (a *queryLoad) registerInitial(ctx context.Context, callsAtOnce int) error {
-	if a.profile.isNation() {
-		if err := a.registerNetwork(ctx); err != nil {
-			return err
-		}
-	}
 	standing := slices.DeleteFunc(slices.Clone(a.queries), func(f *trackedQuery) bool { return f.isNew || f.isRoad })
 	asking, failed := errgroup.WithContext(ctx)
 	asking.SetLimit(callsAtOnce)

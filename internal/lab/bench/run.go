@@ -211,9 +211,6 @@ func (o *Options) prepare(ctx context.Context, runner *Runner) (err error) {
 	if runner.Target, err = Discover(ctx, runner.Cluster); err != nil {
 		return err
 	}
-	if o.Profile.isNation() {
-		runner.Target = supplierTarget(runner.Target.City, runner.Nodes)
-	}
 	if err := runner.Prepare(ctx); err != nil {
 		return err
 	}

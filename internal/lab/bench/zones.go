@@ -2,7 +2,9 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -51,13 +53,31 @@ func spreadOverZones(c *cluster.Config, stations int) {
 }
 
 // supplierTarget gives the suppliers to the stations in turn, whichever shards those write. So a supplier's neighbours, to which it fails over, are in other zones.
-func supplierTarget(c *city.City, nodes []cluster.Node) *load.Target {
-	stations := slices.DeleteFunc(slices.Clone(nodes), func(n cluster.Node) bool { return n.Role != view.Station })
+func supplierTarget(ctx context.Context, c *city.City, options client.Options) (*load.Target, error) {
+	gateway, err := client.New(options)
+	if err != nil {
+		return nil, err
+	}
+	defer gateway.Close()
+	status, err := gateway.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stations := map[city.StationID]string{}
+	for _, n := range status.Nodes {
+		if id, isStation := city.StationNamed(n.Name); isStation {
+			stations[id] = n.HTTP
+		}
+	}
+	ids := slices.Sorted(maps.Keys(stations))
+	if len(ids) == 0 {
+		return nil, errors.New("no station has joined the cluster")
+	}
 	urls := make([]string, len(c.Stations))
 	for i := range urls {
-		urls[i] = stations[i%len(stations)].HTTP
+		urls[i] = stations[ids[i%len(ids)]]
 	}
-	return load.NewTarget(c, urls)
+	return load.NewTarget(c, urls), nil
 }
 
 // awaitGroups waits until there is a group for each station, and each has a leader and three full copies.
