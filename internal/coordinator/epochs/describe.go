@@ -138,7 +138,11 @@ func (g *group) unheard(e *epoch.Epoch) []city.StationID {
 }
 
 // describeSilentMachines names the machines that count for the groups' placement although none of their stations is heard.
+// That advice is only for the last machine that runs. In a city's outage it would list all stations for each group, and stall the leader.
 func (g *group) describeSilentMachines() string {
+	if len(g.machinesSeen) != 1 {
+		return ""
+	}
 	heard := map[string]bool{}
 	for id, member := range g.Registry.ByID {
 		if !member.Draining && !member.Banned {

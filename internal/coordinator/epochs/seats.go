@@ -258,8 +258,11 @@ func (m *Manager) oneOfEachMachine(test func(*nodes.Member) bool) (stations []ci
 	machines := map[string]bool{}
 	for _, member := range m.Registry.All {
 		works := member.Role == view.Station && test(member) && !member.Draining && !member.Banned
-		if works && !machines[member.Machine] && len(stations) < city.GroupSize {
+		if works && !machines[member.Machine] {
 			stations, machines[member.Machine] = append(stations, member.Station), true
+		}
+		if len(stations) == city.GroupSize {
+			break
 		}
 	}
 	return stations
