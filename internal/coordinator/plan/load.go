@@ -48,6 +48,11 @@ const (
 	lookAhead = 2.5 // seconds
 	// Above this fraction of a limit, measured use understates demand.
 	saturated = 0.9
+	// An extra heartbeat that comes within this time of another repeats its rates.
+	repeatedWithin = 400 * time.Millisecond
+	// A hub that has stalled for a moment catches up at twice its rate, which looks like the start of a surge. A slow switch does
+	// no harm while the hub lives, so it lends for that only after so many heartbeats above the mark.
+	switchingLasts = 3
 )
 
 // A station is what the planner knows of one.
@@ -65,6 +70,8 @@ type station struct {
 
 	busy   int     // consecutive heartbeats in which it had received readings
 	growth float64 // the factor by which its cells' load is expected to grow
+
+	slowToSwitch int // consecutive heartbeats in which it was above the high mark of switching
 
 	delta work // how its work will differ from its heartbeat once the plan takes effect
 
@@ -89,10 +96,10 @@ func (s *station) projected(r resource) float64 {
 	return s.use[r]/s.limit[r] + s.utilization(r, s.delta)
 }
 
-// worst returns the resource with the highest projected use.
+// worst returns the resource with the highest projected use, of those that the station may be relieved of.
 func (s *station) worst() (worst resource, _ float64) {
 	for r := range resources {
-		if s.projected(r) > s.projected(worst) {
+		if s.projected(r) > s.projected(worst) && (r != switching || s.slowToSwitch >= switchingLasts) {
 			worst = r
 		}
 	}
@@ -141,6 +148,11 @@ func (s *station) record(now time.Duration, load *wire.StationLoad, best float64
 		punctual += float64(max(0, g.Readings-g.Delayed))
 	}
 	w.forwarded = max(0, w.received-w.owned)
+	if punctual <= highMark*s.limit[switching] {
+		s.slowToSwitch = 0
+	} else if now-s.at >= repeatedWithin {
+		s.slowToSwitch++
+	}
 	s.predictGrowth(now, w.received)
 	s.at = now
 	s.reported = true
@@ -156,8 +168,8 @@ func (s *station) record(now time.Duration, load *wire.StationLoad, best float64
 // predictGrowth assumes that a steep rise will continue, because waiting for a second heartbeat to confirm it would make the
 // transfer too late. A rise from zero is only a start-up, and is ignored.
 func (s *station) predictGrowth(now time.Duration, received float64) {
-	if now-s.at < 400*time.Millisecond {
-		return // an extra heartbeat repeats the last rates
+	if now-s.at < repeatedWithin {
+		return
 	}
 	s.busy++
 	if !s.fresh(now) || received == 0 {

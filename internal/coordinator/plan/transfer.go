@@ -84,7 +84,10 @@ func (pr *proposal) transferOut(g *group, s *station, r resource, reason string)
 		if ceiling == lastResortMark && s.projected(r) <= highMark || need*gain < 0.02 {
 			return
 		}
-		for _, q := range pr.assign(g, need, ceiling) {
+		// The lender's mergers must take the borrower's whole frames, and a hub's are large. Loans from a few hubs to a few dozen in
+		// other territories would double their intake.
+		anywhere := !pr.planner.hasHubs || ceiling == lastResortMark && r != switching
+		for _, q := range pr.assign(g, need, ceiling, anywhere) {
 			moved := pr.fillAssignment(shares, q, ceiling, reason)
 			movable -= moved
 			if moved > 0 {
@@ -120,9 +123,9 @@ type assignment struct {
 }
 
 // assign chooses the destinations of a group's readings, and divides the need among them in proportion to their room.
-func (pr *proposal) assign(from *group, need, ceiling float64) []assignment {
+func (pr *proposal) assign(from *group, need, ceiling float64, anywhere bool) []assignment {
 	pr.searches++
-	candidates := pr.candidates(from, need, ceiling)
+	candidates := pr.candidates(from, need, ceiling, anywhere)
 	var chosen []assignment
 	room := 0.0
 	// Groups with members in common share their spare capacity, so the first pass takes only one of them.
@@ -144,8 +147,8 @@ func (pr *proposal) assign(from *group, need, ceiling float64) []assignment {
 	return chosen
 }
 
-// candidates returns the best few groups that have room, and how much, best first.
-func (pr *proposal) candidates(from *group, need, ceiling float64) []assignment {
+// candidates returns the best few groups that have room, and how much, best first. Unless anywhere is set, they are of the same territory.
+func (pr *proposal) candidates(from *group, need, ceiling float64, anywhere bool) []assignment {
 	const few = 4 * maxDestinations
 	var best []assignment
 	better := func(a, b assignment) int {
@@ -170,7 +173,7 @@ func (pr *proposal) candidates(from *group, need, ceiling float64) []assignment 
 				consider(g)
 			}
 		}
-		if len(best) == few && best[few-1].penalty == 0 {
+		if !anywhere || len(best) == few && best[few-1].penalty == 0 {
 			break
 		}
 	}
