@@ -113,7 +113,11 @@ type Sample struct {
 
 // Write stores a record in a file, without the lists of unsaved readings that exceed its share of exceptionBytes.
 func (r *Record) Write(path string) error {
-	if dropped := r.Sent.shrink(exceptionBytes / max(1, r.Part.Count)); dropped > 0 {
+	room := exceptionBytes
+	if r.Profile.Feeds { // The lists then hold the age at which each late reading was saved, too.
+		room *= 8
+	}
+	if dropped := r.Sent.shrink(room / max(1, r.Part.Count)); dropped > 0 {
 		r.Notes = append(r.Notes, fmt.Sprintf("part %d lost too many readings to list them all, so %d seconds of single stations are in doubt", r.Part.Index, dropped))
 	}
 	encoded, err := r.encode()
