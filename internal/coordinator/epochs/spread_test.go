@@ -198,12 +198,25 @@ func TestOneMachineOfThreeSavesNothingUntilTheOthersAreDrained(t *testing.T) {
 	c, first := onThreeMachines(t)
 	powerOff(append(first, c.on("machine-1")...)...)
 	c.keepApart(2 * replaceAfter)
-	c.wantRepair(0, "on different machines")
+	c.wantRepair(0, "on different machines. To save on one machine, drain the stations of machine-0 and machine-1.")
 	c.drain(first...)
 	c.keepApart(2 * replaceAfter)
 	c.wantRepair(0, "on different machines")
 	c.drain(c.on("machine-1")...)
 	c.await(30*s, "saving", c.allSave)
+}
+
+func TestTheStatusListsSilentMachinesOnlyWhileOneRuns(t *testing.T) {
+	t.Parallel()
+	c, first := onThreeMachines(t)
+	powerOff(append(first, c.on("machine-1")...)...)
+	c.keepApart(2 * replaceAfter)
+	c.wantRepair(0, "drain the stations of")
+	powerOff(c.on("machine-2")...)
+	c.Run(20 * s)
+	if repair := c.status().Groups[0].Repair; strings.Contains(repair, "drain") {
+		t.Errorf("with no machine left, the status says %q", repair)
+	}
 }
 
 func TestSeatsStayApartWhileStationsComeAndGo(t *testing.T) {

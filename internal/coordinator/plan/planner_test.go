@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -47,6 +48,46 @@ func TestAHubLendsASurgeThatItCouldTakeButWhichWouldMakeItsDeathSlow(t *testing.
 	f.run(time.Minute)
 	if len(f.view.Plan) > 0 {
 		t.Errorf("%d cells are still lent", len(f.view.Plan))
+	}
+}
+
+func TestAHubThatCatchesUpAfterAStallLendsNothing(t *testing.T) {
+	f := newSimCluster(t, 30, Full, 1, 0)
+	f.hasHubs = true
+	for _, second := range []float64{150_000, 150_000, 150_000, 150_000, 150_000, 20_000, 280_000, 150_000, 150_000} {
+		f.heat(0, 20, second)
+		f.run(time.Second)
+	}
+	if f.edits > 0 {
+		t.Errorf("%d cells are lent", len(f.view.Plan))
+	}
+}
+
+func TestAHubLendsToAnotherTerritoryOnlyIfItCouldNotCopeOtherwise(t *testing.T) {
+	for name, c := range map[string]struct {
+		cores, readings float64
+		abroad          bool
+	}{
+		"room at home":  {1, 400_000, false},
+		"a slow switch": {8, 3_000_000, false},
+		"too few cores": {1, 3_000_000, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newSimCluster(t, 30, Full, c.cores, 0)
+			f.hasHubs = true
+			const home = 12 // the stations below it are one territory, and are busier than the others
+			f.topology.UpdateLayout(view.Layout{Territories: []view.Territory{{Homes: f.ids[:home]}, {Homes: f.ids[home:]}}})
+			for _, id := range f.ids[:home] {
+				f.heat(id, 20, 100_000)
+			}
+			f.run(5 * time.Second)
+			f.heat(0, 20, c.readings)
+			f.run(20 * time.Second)
+			borrowers := slices.Sorted(maps.Keys(f.transferredIn()))
+			if len(borrowers) == 0 || borrowers[len(borrowers)-1] >= home != c.abroad {
+				t.Errorf("the borrowers are %v", borrowers)
+			}
+		})
 	}
 }
 
