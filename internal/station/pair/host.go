@@ -159,6 +159,9 @@ func (h *Host) Grant(now node.Now, g *epoch.Grant) {
 // Status is the station's part of a heartbeat.
 func (h *Host) Status() *epoch.Status {
 	s := &epoch.Status{Process: h.Process(), SyncMS: min(h.disk.last, h.disk.usual).Milliseconds()}
+	if h.Crowded != nil && h.Crowded() { // That is mostly the wait for a core, and to move its groups would only add work.
+		s.SyncMS = 0
+	}
 	for _, m := range h.members {
 		s.Note = max(s.Note, m.note)
 		if m.row.Members != nil && !m.row.Closed {
