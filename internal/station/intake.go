@@ -28,6 +28,7 @@ func (s *Station) newRouter(queue *kept.Store) *router.Router {
 		Strained:     func() bool { return !s.admission.HasRoomForThePast() },
 		Quota:        s.admission.Quota(),
 		Crowded:      s.admission.Crowded,
+		Asked:        s.admission.NoteAsked,
 		KnowsTime:    s.knowsTime,
 		IgnoresLeap:  func(now node.Now) bool { return s.host.IgnoredLeap(now) != 0 },
 		Answered:     s.metrics.Answered,

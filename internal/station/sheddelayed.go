@@ -15,7 +15,7 @@ import (
 // A delayed reading that is shed is mostly sent again at once, and a frame can never take back what it has said. So the writer logs a router's lots
 // in a second that is a little ahead, where any successor has them too. Until that second's last round, it forgives each lot whose witnesses are saved.
 //
-// To say where readings lay can cost as much as to save them. So where an uplink has no room for a lot, the writer writes its second off:
+// To say where readings lay can cost as much as to save them. So where an uplink or the cores have no room for a lot, the writer writes its second off:
 // a frame says that none of it was observed in the group's cells, and nothing more need be said of it.
 
 const (

@@ -3,6 +3,7 @@ package station
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -156,6 +157,29 @@ func TestASecondIsWrittenOffOnceIfAnUplinkHasNoRoomForItsLots(t *testing.T) {
 		}
 		if placed := writer.shedOf(at); writtenOff != 1 || placed == 0 || placed > 500 {
 			t.Errorf("with a narrow %s the second is written off %d times, and %d readings are counted by cell", narrow, writtenOff, placed)
+		}
+	}
+}
+
+func TestOnFullCoresASecondIsWrittenOffOnlyIfManyOfItsReadingsAreShed(t *testing.T) {
+	t.Parallel()
+	for shed, want := range map[int]bool{100: false, 2000: true} {
+		c := newCluster(t, 1, withLate)
+		c.Run(3 * sec)
+		at, readings, writer, sender := c.Second(), c.someReadings(shed), c.members(0)[0], c.others(c.members(0)...)[0]
+		sender.admission.IdleTime = func() time.Duration { return 0 }
+		c.Every(loadTick, func() { sender.Do(func(now node.Now) { sender.admission.NoteDelay(now, 100*ms) }) })
+		c.Run(8 * sec)
+		sender.Do(func(now node.Now) { sender.Shed(now, readings) })
+		c.Run(20 * sec)
+		writtenOff := false
+		for f := range writer.storedFrames(at+1, c.Second()) {
+			for _, aged := range f.ShedDelayed {
+				writtenOff = writtenOff || f.Second-reading.Second(aged.Age) == at && aged.Share == reading.Whole
+			}
+		}
+		if placed := writer.shedOf(at); writtenOff != want || !want && int(placed) != shed {
+			t.Errorf("of %d readings %d are counted by cell, and the second is written off: %v", shed, placed, writtenOff)
 		}
 	}
 }

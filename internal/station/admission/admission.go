@@ -12,6 +12,9 @@
 // than it did before the shortage. And if the shortage goes on, it lowers that limit in each round, and raises it when there is room.
 // Afterwards old readings are let in by degrees, since their senders all ask again at once.
 //
+// All that takes the usual load to fit. One that does not, as when a cluster starts overloaded, shows as a writer that stays behind
+// on full cores. The writer and its routers then take only half of the load for the usual one, and the rest for a surge (behind.go).
+//
 // The Controller sets those limits, and every way in is held to them by one Quota (quota.go).
 package admission
 
@@ -78,10 +81,12 @@ type round struct {
 	live, old  int           // readings that were offered
 	delayed    int           // the live readings that have missed their own second's seal
 	own        int           // the live readings from the station's own senders
+	asked      bool          // a writer asked the station to shed punctual readings
 	unread     int           // about how many more were refused before they were decoded
 	oldTaken   int           // the old readings that were taken from the station's own senders
 	demand     float64       // live readings a second, in this round and the one before
 	pressure   float64       // the demand, including the unread readings
+	forwarded  float64       // how much of the demand other stations sent, or shed for this one
 	taken      float64       // how much of the demand the limit allowed
 	oldDemand  float64       // old readings a second, likewise
 }
@@ -119,6 +124,7 @@ type Controller struct {
 	oldAllowance float64 // readings in a round; 0 for any number
 
 	surged       bool          // demand has been well above the first limit, or senders behind, and it has not been calm since without a surge
+	doubted      bool          // the usual demand has been halved since the limit began
 	ofCores      bool          // the last shortage was
 	calmAt       time.Duration // when there last was none
 	crowdedUntil time.Duration
@@ -202,6 +208,7 @@ func (c *Controller) EndRound(now node.Now) {
 	last.demand = float64(last.live+before.live) / seconds
 	last.pressure = last.demand + float64(last.unread+before.unread)/seconds
 	last.oldDemand = float64(last.old+before.old) / seconds
+	last.forwarded = last.demand - float64(last.own+before.own)/seconds
 	last.taken = min(cmp.Or(c.limit, last.demand), last.demand)
 	c.measureIdle(now)
 
@@ -213,9 +220,11 @@ func (c *Controller) EndRound(now node.Now) {
 	wait := min(last.wait, before.wait)
 	room := (1 - leastIdle) / max(1-c.Idle(), 0.01) // the factor by which the cores' work may grow
 	delay := min(last.delay, before.delay)
+	behind := room < 1 && c.isBehind()
+	c.doubtUsual(behind || room < 1 && last.asked && c.longestDelay() > shortWait)
 	heldUp := c.isOnlyHeldUp(now)
 	// A surge that fills the cores only by degrees has lasted for some rounds when the limit begins. So there it is judged by the usual demand.
-	crowding := c.withTraffic > usualRounds && min(last.pressure, c.ended[2].pressure) > surge*c.usual && (room < 1 || c.surged && room < ampleRoom)
+	crowding := (c.withTraffic > usualRounds || c.doubted) && min(last.pressure, c.ended[2].pressure) > surge*c.usual && (room < 1 || c.surged && room < ampleRoom)
 	surged := crowding || c.limit > 0 && !heldUp && last.pressure > margin*c.firstLimit
 	if crowding { // The idle share is the same for all of a machine's stations, and one station's delays are partly luck.
 		heldUp, c.firstLimit = false, margin*c.usual
@@ -227,7 +236,7 @@ func (c *Controller) EndRound(now node.Now) {
 		c.crowdedUntil = now.Mono + pastSpan
 	}
 	room = min(room, fullThread/max(c.Thread, 0.01))
-	short := wait > longWait || saturated && last.sendersAreBehind() || full && (surged || delay > longWait || last.taken > c.firstLimit)
+	short := behind || wait > longWait || saturated && last.sendersAreBehind() || full && (surged || delay > longWait || last.taken > c.firstLimit)
 	if !short {
 		c.calmAt = now.Mono
 	}
@@ -246,7 +255,7 @@ func (c *Controller) EndRound(now node.Now) {
 	}
 	if c.limit == 0 {
 		c.followDemand()
-		c.surged = false
+		c.surged, c.doubted = false, false
 	}
 	flood := c.decodingLimit > 0 || c.ofCores && (last.pressure > floodMargin*c.limit || full && last.sendersAreBehind())
 	c.decodingLimit = 0
@@ -295,7 +304,10 @@ func (c *Controller) UsualDemand() int { return int(c.usual) }
 
 // Weight returns how many times an idle station's work the usual load is. Full cores are shared equally unless a process asks for more,
 // so the busiest stations, which most answers need, would get less than even their usual load takes, while the small ones noticed nothing.
-func (c *Controller) Weight() float64 { return 1 + c.usual/readingsPerWeight }
+// A writer cannot wait until its load has become usual, so what is forwarded to it counts at once.
+func (c *Controller) Weight() float64 {
+	return 1 + max(c.usual, c.ended[0].forwarded)/readingsPerWeight
+}
 
 // Limit returns how many live readings a second the station takes, or 0 for any number.
 func (c *Controller) Limit() int { return int(c.limit) }

@@ -43,7 +43,7 @@ type sendQueue struct {
 
 	refused       map[refusalKey]uint32        // of which the leader is yet to be told
 	shed          []shedTotal                  // of the seconds that may be open
-	shedLots      map[reading.Second][]shedLot // of delayed readings, of which it is yet to be told
+	shedLots      map[reading.Second][]shedLot // of delayed readings, of which it is yet to be told; nil for a second to write off
 	shedDue       bool                         // the counts do not wait for a round: a count is new or its second is closing, or the leader has changed
 	shedding      wire.Shedding                // what the leader has asked for
 	sheddingUntil time.Duration

@@ -59,6 +59,8 @@ type Config struct {
 	Strained func() bool
 	// Crowded, if set, reports whether that was for cores that were full.
 	Crowded func() bool
+	// Asked, if set, is called when a writer asks for punctual readings to be shed.
+	Asked func()
 	// KnowsTime reports whether the clock is reliable enough to call a reading early or expired.
 	KnowsTime func(node.Now) bool
 	// IgnoresLeap, if set, reports whether the station does not go by a leap of its own clock.
@@ -109,6 +111,7 @@ type Router struct {
 
 	sheddingUntil time.Duration // the latest of any queue whose leader has asked for something to be shed
 	shedLive      shedSet
+	roomInLots    int // for so many more readings, while the cores are full
 	lotBudget     LotBudget
 	demandDrop    demandDrop
 }

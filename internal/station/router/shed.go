@@ -54,6 +54,9 @@ func (r *Router) sheds(now node.Now, own wire.Shedding, key batchKey, vehicle ui
 
 // noteShedding takes what a station has asked for in its acks.
 func (r *Router) noteShedding(now node.Now, from string, asked wire.Shedding) {
+	if asked.Vehicles > 0 && r.Asked != nil {
+		r.Asked()
+	}
 	if asked != (wire.Shedding{}) {
 		r.sheddingUntil = now.Mono + SheddingLease
 	} else if now.Mono >= r.sheddingUntil {

@@ -25,6 +25,9 @@ const (
 	lotsPart, lotsSavedUp = 0.1, 2 * time.Second
 	// A lot takes about lotBytes of a message, and rowBytes more for each cell and class.
 	lotBytes, rowBytes = 90, 7
+	// Delayed readings lie in so many seconds and cells that nearly each has a row of its own, which takes more CPU than to save it.
+	// So on full cores a round's lots have room for one reading in lotsDivisor of a second's intake, and at least leastInLots. It adds up for lotRounds.
+	lotsDivisor, leastInLots, lotRounds = 40, 100, 8
 )
 
 // A LotBudget keeps lots from filling the uplink whose shortage has made them. The zero value has been saved up.
@@ -49,18 +52,28 @@ type shedLot struct {
 	cells frame.ShedCells
 }
 
-// countShedDelayed ignores a reading that is punctual, or late.
+func (r *Router) addRoomInLots(intake int) {
+	room := max(intake/lotsDivisor, leastInLots)
+	r.roomInLots = min(r.roomInLots+room, lotRounds*room)
+}
+
+// countShedDelayed ignores a reading that is punctual, or late. If the lots have no room for it, the writer is told to write its second off.
 func (r *Router) countShedDelayed(ages ages, second reading.Second, block packed.Block, record packed.Record) {
 	if second > ages.live || second <= ages.delayed {
 		return
 	}
 	cell := record.Cell(&r.View.City.Grid, block)
 	q := r.queueFor(r.homeOf(cell))
-	lots := q.shedLots[second]
+	if q.shedLots == nil {
+		q.shedLots = map[reading.Second][]shedLot{}
+	}
+	lots, begun := q.shedLots[second]
+	if begun && lots == nil || r.roomInLots == 0 && r.shedLive.crowded {
+		q.shedLots[second] = nil
+		return
+	}
+	r.roomInLots = max(r.roomInLots-1, 0)
 	if n := len(lots); n == 0 || uint64(lots[n-1].Readings) >= firstLot<<(n-1) {
-		if q.shedLots == nil {
-			q.shedLots = map[reading.Second][]shedLot{}
-		}
 		lots = append(lots, shedLot{})
 		q.shedLots[second] = lots
 	}

@@ -63,7 +63,8 @@ func (s *shedSet) keep(first, last reading.Second) {
 	s.floodUntil = min(s.floodUntil, last+floodSeconds) // The clock may have gone back.
 }
 
-// SetIntake says how many live readings a second the station usually takes, or its limit if that is higher.
+// SetIntake says, once in each round, how many live readings a second the station usually takes, or its limit if that is higher.
 func (r *Router) SetIntake(readings int) {
 	r.shedLive.intake, r.shedLive.crowded = readings, r.Crowded != nil && r.Crowded()
+	r.addRoomInLots(readings)
 }
