@@ -31,6 +31,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Later graces](later-graces.md) | Each grace is counted by itself, by the second in which it is due. Each one with readings costs a merger 0.15 cores, and speculative frames did not help. |
 | [Counting on arrival](counting-on-arrival.md) | It replaced the graces. Small areas file each delayed reading under its second, and busy ones count exactly until it leaves. At full size that is quicker than six graces, on as many cores and more memory. |
 | [The mergers at full size](mergers-at-full-size.md) | Work for new queries held up the main loop. With that mended `depot` has a p99 of about 590 ms, on cores that are seven times the roofline. |
+| [An area stays open through a gap](staying-open.md) | One second without delayed readings closed a busy area, and the filing that followed kept a cluster overloaded. It also says why `depot` misses its aims. |
 | [Backlogs](backlogs.md) | A second Kafka reader keeps live readings on time while a backlog drains. Senders had to cope with very many small batches. |
 | [Untidy and late feeds](untidy-feeds.md) | A sweep 150 ms before the seal, two rounds for a short grace, arrivals that are the log's entries, and less work between a seal and its answers. |
 | [Delayed readings at the stations](delayed-readings.md) | In 0.9.0 they were sorted on disk, and rid of repeats when their grace ended. |

@@ -24,6 +24,10 @@ One run each of `crash --stations 96 --rate 240000 --queries 600 --seed 1401`, o
 
 That 659 ms was of the *next* second, whose seals waited 150 ms for the dead station's router. A router whose connection breaks is no longer waited for. Nor is any after a change of the plan, since its readings may now go to a borrower.
 
+That last rule went by the plan, and cost `city` its p99: 659 to 687 ms in five runs, for 527 to 567. Its busiest hub now lends slots, and takes some back about 15 s later. A loan runs on for some seconds after the plan has ended it.
+By then the borrower expected those routers again, and held one seal for them. The gateways' traces blamed `forward`, and a line for each held seal showed one router falling silent at nine hubs at once.
+A writer now compares each second's own slots with the last one's, and expects no router in that second or the next. One run with the same seed then had no such second, and a p99 of 613 ms on a busy machine.
+
 The shorter wait broke a promise, which a test caught: the first seal must say whether the old writer was silent, and that verdict took 150 ms. It now comes by the first seal.
 
 | not chosen | why |

@@ -78,6 +78,9 @@ From about 40 vehicles on it is the number of equal ones, which in a queue was d
 ## Where they are counted
 
 Tiles and selections keep only speeds, so cohorts take a second pass. It is made only for a pane of at most 512 readings a second, in which a vehicle that reports 100 times a second is a fifth.
+With a country's roads that pass was 18% of a merger. A street's readings are now selected once, by their ordinals, and speeds and cohorts are gathered together.
+In two alternating pairs of `BenchmarkCity` with 50,000 streets, a second took 0.82 and 0.83 core-seconds before, and 0.69 and 0.76 after. With 150,000 roads the building of panes fell by a quarter, but the whole by less than the noise: 0.28 and 0.26 before, 0.26 and 0.27 after.
+0.9.0 took 0.20 there. The rest is the cohorts' sums and their bytes, and a further selection for the readings without a heading.
 A rule by the size of the area would have cost large queries nothing even on narrow links, but a district at night can have one car.
 
 An epoch says whether its frames have cohorts, since a frame that is made again from an older log must fit its digest.

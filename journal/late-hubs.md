@@ -24,7 +24,7 @@ There were three runs of each. The host withheld most of the cores during the fi
 
 So short a run flatters the earlier program, whose index reaches the disk only after 80 s. The later one's does after 38 s, which is why it writes more here. The stations are still three times above their roofline, and their profile is flat.
 
-On a busy machine, `feeds --seconds 110` took 6.8 cores and 13.7 GB, of which the stations had 3.4 and 6.1. Its p99 was 962 ms. In three runs of three it slowed from about second 80, where answers waited for the mergers' builds and not for commits. The cause was not found.
+On a busy machine, `feeds --seconds 110` took 6.8 cores and 13.7 GB, of which the stations had 3.4 and 6.1. Its p99 was 962 ms. In three runs of three it slowed from about second 80, where answers waited for the mergers' builds and not for commits. [A later entry](staying-open.md) has the cause.
 `city` took 2.3 cores and 7.4 GB, of which the stations had 1.3 and 4.1, and sent 47 bytes a reading.
 
 ## The roofline
@@ -111,7 +111,23 @@ With a `late_s` the writer now closes the second at its last commit, 25 ms befor
 That was always so for a reading that reached another station in the last 50 ms, and the promise is 150. The seal itself is not moved. A writer that awaits a router, or doubts its clock, closes as before.
 
 With a short grace this has a cost: it took the acks' p99 of `swift` on 64 stations from 547 ms to 989, for no quicker answers. [Not closing early there](../experiments/late-close-with-a-short-grace.patch) gave 550, and was undone.
-With that patch, an emptied station on narrow uplinks is not healthy within its 150 s (seed 3 of `TestAnEmptiedStationOnNarrowUplinksIsHealthyWithinMinutes`, whose grace is 200 ms). Neither cause was found.
+With that patch, an emptied station on narrow uplinks is not healthy within its 150 s (seed 3 of `TestAnEmptiedStationOnNarrowUplinksIsHealthyWithinMinutes`, whose grace is 200 ms).
+
+The slow acks had another cause. A batch that just misses a round gets a commit 10 ms later. But one that missed the early close was first looked at after the seal, when all waiting batches are checked again, and that pass asked for no commit.
+It now does for a new batch. In a simulation with a link of 30 ms, the ack comes within 100 ms of the seal, and not a round later. Real runs on 64 stations missed no round with or without that, so the gain at full size is not measured.
+
+The test's failure was a matter of seconds. It is bytes over bandwidth, and its seed 3 is near the limit in every design. These are seconds until all are healthy, at `3fd28ecf`:
+
+| seed | 0 | 1 | 2 | 3 | 4 | 5 |
+|---|--:|--:|--:|--:|--:|--:|
+| as it was | 116 | 90 | 116 | 144 | 140 | 110 |
+| not closing early | 116 | 90 | 116 | 148 | 140 | 110 |
+| **a commit for the new batch** | 124 | 90 | 116 | 144 | 140 | 110 |
+
+Not closing early would still leave a round's wait to a batch that misses the seal itself, and wrote 47 bytes a reading for 43.
+
+`swift` still misses its 220 ms. A hub's frame leaves at about 145 ms at best, and all 260 ms of a merger's CPU then follow the seal. On a sixth of the city, one run of each design had a p99 of 197 to 240.
+A further speculative round at the second's end would leave 110 ms of that work, for a third round at every station. Not built.
 
 **A writer's own batches missed their round.** Its router handed them over at the commit, when their search of the disk had only begun. So they took an extra commit, and counted a second later. All delayed batches now go at the round's first step.
 
