@@ -124,7 +124,7 @@ The test's failure was a matter of seconds. It is bytes over bandwidth, and its 
 | not closing early | 116 | 90 | 116 | 148 | 140 | 110 |
 | **a commit for the new batch** | 124 | 90 | 116 | 144 | 140 | 110 |
 
-Not closing early would still leave a round's wait to a batch that misses the seal itself, and wrote 47 bytes a reading for 43.
+Not closing early would still leave a round's wait to a batch that comes while the seal is under way, and wrote 47 bytes a reading for 43.
 
 `swift` still misses its 220 ms. A hub's frame leaves at about 145 ms at best, and all 260 ms of a merger's CPU then follow the seal. On a sixth of the city, one run of each design had a p99 of 197 to 240.
 A further speculative round at the second's end would leave 110 ms of that work, for a third round at every station. Not built.
