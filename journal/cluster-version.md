@@ -18,7 +18,9 @@ The last two obstacles then vanish, since nothing new is written until no old pr
 since a station opens its logs before it hears a leader. The store's head states the version of its commit's rows, one commit after the raise. At first it was written with the raise.
 But the head is a commit's first row, so a commit that broke off would have locked out the old program while the status still showed the old version.
 
-A coordinator's folder is not marked at a raise. An old one is refused by the leader, or by the head if it leads. A release that changes etcd's own files must mark it.
+A coordinator's folder is not marked at a raise, so a release that changes etcd's own files must mark it. We first thought that the leader's refusal, or the head's, was enough for an old coordinator.
+The independent check showed otherwise: the old program could not read the cluster's row, took its own folder for that of no cluster, and advised emptying a folder. On two coordinators, that advice loses the store.
+It now stops when the row in its own log is unreadable or states a newer version. A mark would have missed a coordinator that copies its log from a peer.
 
 **The test** builds a next release by an overlay on the sources, so the product has no code for it. In that release every message and row, the epochs' version and one file change.
 It rolls eleven nodes forward, back, forward in the opposite order, finalizes, tries the old program, and rolls once more, under checked load. The first run passed, in 218 s with the build, on a busy machine.

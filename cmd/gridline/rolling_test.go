@@ -30,7 +30,7 @@ var nextRelease = []struct{ file, old, new string }{
 	{"internal/platform/wire/wire.go", "func KindOf(b []byte) Message {", "$0 b = bytes.TrimPrefix(b, []byte{255})"},
 	{"internal/platform/wire/wire.go", "func decode(b []byte, owned bool) (Message, error) {", "$0 b = bytes.TrimPrefix(b, []byte{255})"},
 
-	{"internal/coordinator/state/rows.go", `"errors"`, `"errors"; "bytes"; "github.com/gridline/gridline/internal/model/version"`},
+	{"internal/coordinator/state/rows.go", `"errors"`, `"errors"; "bytes"`},
 	{"internal/coordinator/state/rows.go", "row.Value = append(row.Value, encoded...)", "if version.Raised.Load() && key != headKey { row.Value = append(row.Value, 255) }; $0"},
 	{"internal/coordinator/state/rows.go", "int64(r), row.Value[n:], nil", "int64(r), bytes.TrimPrefix(row.Value[n:], []byte{255}), nil"},
 
@@ -115,12 +115,14 @@ func TestAnUpgradeRollsForwardAndBackAndIsFinalizedWithNoWindowMissed(t *testing
 		})
 	}
 
-	restart("station-0", old)
-	tc.Await("the old program to stop", func() bool { return !tc.Running("station-0") })
-	if reason := tc.ExitReason("station-0"); !strings.Contains(reason, "changed it to format 10") {
-		t.Errorf("the old program stops with: %s", reason)
+	for name, want := range map[string]string{"station-0": "changed it to format 10", "coordinator-2": "too old for it"} {
+		restart(name, old)
+		tc.Await("the old program to stop", func() bool { return !tc.Running(name) })
+		if reason := tc.ExitReason(name); !strings.Contains(reason, want) {
+			t.Errorf("the old program stops %s with: %s", name, reason)
+		}
+		roll(next, []cluster.Node{tc.Node(name)})
 	}
-	roll(next, []cluster.Node{tc.Node("station-0")})
 	roll(next, nodes)
 	tc.CheckAnswers()
 }

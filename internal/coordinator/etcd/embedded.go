@@ -64,7 +64,7 @@ type Config struct {
 
 	// ClusterKey and ClusterOf are required if there are several members.
 	ClusterKey string           // of the row that creates a cluster
-	ClusterOf  func(Row) string // the id in that row
+	ClusterOf  func(Row) string // the id in that row, or "" if only a newer program can use the cluster
 
 	// Identity, if set, makes the member talk to coordinators only. All URLs must then be https.
 	Identity *trust.Identity

@@ -124,6 +124,8 @@ func (e *Embedded) done(step quorum.Step, log quorum.Log, err error) {
 	}
 }
 
+var errNewerCluster = errors.New("the cluster's upgrade has been finalized, and this program is too old for it: start the new program on this folder")
+
 // open tells the member what its disk holds, and gives it a new run.
 func (e *Embedded) open() error {
 	if err := e.install(); err != nil {
@@ -133,6 +135,9 @@ func (e *Embedded) open() error {
 		return errTooFewPeers // Otherwise the folder would pass for a damaged one, and two older folders could outvote it.
 	}
 	log, generation := e.inspect()
+	if log.Committed && log.Cluster == "" {
+		return errNewerCluster // Otherwise the folder would pass for another cluster's, which an operator is told to empty.
+	}
 	if log.Damage != "" {
 		e.config.Log.Warn("etcd's data is damaged, and will be replaced", "damage", log.Damage)
 	}

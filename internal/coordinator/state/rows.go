@@ -16,6 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 )
@@ -256,11 +257,17 @@ func TokensIn(rows []etcd.Row) (records map[string][]byte) {
 // ClusterKey is the key of the stored row that creates the cluster.
 var ClusterKey = rowKey(ClusterTopic, "")
 
-// ClusterOf returns the cluster's id from that row.
+// ClusterOf returns the cluster's id from that row, or "" if the cluster has a version that this program does not know.
 func ClusterOf(row etcd.Row) string {
-	var cluster struct{ ID string }
+	var cluster struct {
+		ID      string
+		Version version.Cluster
+	}
 	_, value, _ := splitRow(row)
 	_ = decoding.Unmarshal(value, &cluster) // the store's digest guards against damage
+	if cluster.Version > version.Program.Newest {
+		return ""
+	}
 	return cluster.ID
 }
 

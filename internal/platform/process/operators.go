@@ -18,7 +18,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-var errNotStarted = errors.New("waiting for a coordinator to lead and admit this node: the coordinators say why at /healthz")
+var errNotStarted = errors.New("waiting for a coordinator to lead and admit this node: the coordinators say why at /healthz, or the leader in its log")
 
 // addOperatorRoutes adds the routes that every node has: metrics, health and profiles.
 func (p *Process) addOperatorRoutes() {
