@@ -15,7 +15,6 @@ from urllib.parse import urlsplit
 
 BROKEN = (OSError, http.client.HTTPException)
 VERDICTS = ["saved", "late", "early", "invalid", "unknown", "expired", "shed"]
-AGE_CODES, REPEAT_FLAG = 256, 1 << 15
 CLASSES = ["other", "car", "truck", "bus", "tram", "motorcycle", "bicycle"]
 HEADINGS = [None, 0, 359, 44, 45, 46, 314, 315, 180, 90, 271]
 
@@ -103,23 +102,20 @@ class Cluster:
                 return reply
             time.sleep(0.4)
 
-    def post_readings(self, station, readings, timeout, ages=False):
-        """Sends readings as JSON, and returns a verdict for each. With `ages`, that of a delayed one is the time from the end of its second to its counted_from_ms."""
+    def post_readings(self, station, readings, timeout):
+        """Sends readings as JSON, and returns a verdict for each."""
         reply = self.call("POST", station + "/v1/readings", {"readings": [as_json(r) for r in readings]}, timeout=timeout)
         if reply.status in (0, 503):
             return ["unknown"] * len(readings)
         if reply.status != 200 or reply.body["saved"] + len(reply.body["others"]) != len(readings):
             return [f"malformed reply {reply.status}"] * len(readings)
         others = {other["index"]: other["status"] for other in reply.body["others"]}
-        for delayed in reply.body.get("delayed", ()) if ages else ():
-            waited = delayed["counted_from_ms"] - readings[delayed["index"]][1] // 1000 * 1000 - 1000
-            others[delayed["index"]] = waited if waited <= delayed["grace_ms"] else f"grace_ms is no upper bound in {delayed}"
         return [others.get(index, "saved") for index in range(len(readings))]
 
-    def stream_readings(self, station, readings, timeout, ages=False):
+    def stream_readings(self, station, readings, timeout):
         """The same, as one binary batch."""
         parts = urlsplit(station)
-        version = 4 if ages else 1 if all(attributes(reading) == (None, "other") for reading in readings) else 2
+        version = 1 if all(attributes(reading) == (None, "other") for reading in readings) else 2
         greeting = (f"GET /v1/readings/stream HTTP/1.1\r\nHost: {parts.netloc}\r\nConnection: Upgrade\r\n"
                     f"Upgrade: gridline-readings/{version}\r\nAuthorization: Bearer {self.token}\r\n\r\n")
         batch = struct.pack("<II", 7, len(readings)) + b"".join(as_bytes(reading, version) for reading in readings)
@@ -128,18 +124,11 @@ class Cluster:
                 link.sendall(greeting.encode())
                 if b" 101 " not in incoming.readline():
                     return ["unknown"] * len(readings)
-                listed = http.client.parse_headers(incoming).get("Gridline-Graces-Ms", "")
+                http.client.parse_headers(incoming)
                 link.sendall(batch)
                 _, rows = struct.unpack("<II", incoming.read(8))
-                verdicts = []
-                if ages:
-                    for row in struct.unpack(f"<{rows}H", incoming.read(2 * rows)):
-                        if row >= REPEAT_FLAG:
-                            verdicts += verdicts[-1:] * (row - REPEAT_FLAG)
-                        else:
-                            verdicts.append(VERDICTS[row] if row < AGE_CODES else int(listed.split(",")[0]) + 1000 * (row - AGE_CODES))
-                verdicts += ["saved"] * (len(readings) - len(verdicts))
-                for _ in range(0 if ages else rows):
+                verdicts = ["saved"] * len(readings)
+                for _ in range(rows):
                     first, count, code = struct.unpack("<HHB", incoming.read(5))
                     verdicts[first:first + count] = [VERDICTS[code]] * count
                 return verdicts

@@ -24,8 +24,10 @@ class Node:
     host: str
     folder: Path
     network: int  # a process that holds it
+    machine: str
+    program: Path
     process: subprocess.Popen | None = None
-    superseded: bool = False
+    superseded: bool = False  # or removed
 
     @property
     def url(self) -> str:
@@ -36,8 +38,8 @@ class Node:
 
 
 class Machines:
-    def __init__(self, programs: Path, folder: Path, seed: int, city: dict, mergers: int, flags: dict[str, list[str]]) -> None:
-        self.program, self.folder, self.flags = programs / "gridline", folder, flags
+    def __init__(self, programs: Path, folder: Path, seed: int, city: dict, mergers: int, stations: int, flags: dict[str, list[str]], volumes: bool) -> None:
+        self.program, self.folder, self.flags, self.volumes = programs / "gridline", folder, flags, volumes
         self.nodes: list[Node] = []
         self.crashes: list[tuple[int, str]] = []
         self.api = Cluster([], [])
@@ -47,7 +49,7 @@ class Machines:
         (folder / "city.json").write_text(json.dumps(city))
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         ip("link set lo up")
-        for role, count in ("coordinator", 3), ("gateway", 2), ("merger", mergers), ("station", len(city["stations"])):
+        for role, count in ("coordinator", 3), ("gateway", 2), ("merger", mergers), ("station", stations):
             for index in range(count):
                 self.add(f"{role}-{index}")
         for node in self.named("coordinator"):
@@ -67,19 +69,33 @@ class Machines:
         if reply != 'ok ""':
             self.note(reply)
 
-    def add(self, name: str) -> Node:
+    def add(self, name: str, volume: Path | None = None) -> Node:
+        """Makes a machine, with an empty disk or with another machine's."""
         number = len(self.nodes) + 1
         holder = subprocess.Popen(["unshare", "-n", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE)
         holder.stdout.readline()
-        node, router = Node(name, f"10.78.{number}.2", self.folder / f"{name}.{number}", holder.pid), f"10.78.{number}.1"
+        host, router = f"10.78.{number}.2", f"10.78.{number}.1"
+        node = Node(name, host, volume or self.folder / f"{name}.{number}", holder.pid, host, self.program)
         ip(f"link add name h{number} type veth peer name eth0 netns {holder.pid}", f"addr add {router}/24 dev h{number}", f"link set h{number} up")
         ip("link set lo up", f"addr add {node.host}/24 dev eth0", "link set eth0 up", f"route add default via {router}", inside=holder.pid)
-        node.folder.mkdir()
-        self.order("mount", node.folder)
+        if not volume:
+            node.folder.mkdir()
+            self.order("mount", node.folder)
         self.nodes.append(node)
         if name.startswith("station"):
             self.api.stations.append(node.url)
         return node
+
+    def retire(self, *nodes: Node) -> None:
+        for node in nodes:
+            node.superseded = True
+        self.api.stations = [node.url for node in self.named("station")]
+
+    def command(self, *words: object, timeout: int = 400) -> tuple[bool, str]:
+        """Runs an operator's command. Returns whether it succeeded, and what it said."""
+        done = subprocess.run([self.program, *map(str, words), "--api", ",".join(self.api.gateways)], capture_output=True, text=True, timeout=timeout)
+        self.note("gridline", *words, "->", done.returncode, done.stdout[-500:], done.stderr[-500:])
+        return done.returncode == 0, done.stdout + done.stderr
 
     def named(self, *roles: str) -> list[Node]:
         return [node for node in self.nodes if node.name.startswith(roles or "") and not node.superseded]
@@ -91,9 +107,11 @@ class Machines:
         coordinators = self.named("coordinator")
         for node in nodes:
             role, number = node.name.split("-")
-            argv = [self.program, role, "--dir", node.folder, "--http", node.host + ":8000", "--listen", node.host + ":8001", "--insecure-network",
-                    "--machine", node.host, "--machine-id", node.host, "--coordinators", ",".join(f"{c.name}={c.host}:8001" for c in coordinators)]
+            argv = [node.program, role, "--dir", node.folder, "--http", node.host + ":8000", "--listen", node.host + ":8001", "--insecure-network",
+                    "--machine", node.machine, "--machine-id", node.host, "--coordinators", ",".join(f"{c.name}={c.host}:8001" for c in coordinators)]
             argv += ["--id", number] if role == "station" else ["--name", node.name]
+            if role == "station" and self.volumes:
+                argv += ["--volume-id", node.folder.name]
             if role == "coordinator":
                 argv += ["--city", self.folder / "city.json", "--etcd-peers", ",".join(f"{c.name}=http://{c.host}:8002" for c in coordinators)]
             elif role != "station":
@@ -115,6 +133,11 @@ class Machines:
                 self.crashes.append((now_ms(), f"{node} exited with {code}"))
             self.order("off", node.folder)
             self.order("on", node.folder, damage)
+
+    def stop(self, node: Node) -> None:
+        self.signal(signal.SIGTERM, node)
+        if code := node.process.wait():
+            self.crashes.append((now_ms(), f"{node} exited with {code} when it was told to stop"))
 
     @contextmanager
     def paused(self, *nodes: Node) -> Iterator[None]:

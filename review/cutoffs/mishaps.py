@@ -1,12 +1,17 @@
 """Faults that are aimed at what late_s and the archive keep. All of them heal."""
 
+import os
+import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from random import Random
 
-from cutoffs.clients import BIN_MS, Readers, Senders
 from cutoffs.machines import Machines, Node
+from cutoffs.readers import Readers
+from cutoffs.record import BIN_MS
+from cutoffs.replay import replay
+from cutoffs.senders import Senders
 from wire import now_ms
 
 FAULTS: dict[str, Callable] = {}
@@ -37,7 +42,8 @@ class Mishaps:
     def recover(self) -> bool:
         """A disk counts as bad until its station is healthy, and no second is in doubt."""
         def in_repair() -> list[dict]:
-            return [group for group in self.call("GET", "/v1/status")["groups"] or () if group.get("repair") and not self.readers.record.lossy]
+            groups = self.call("GET", "/v1/status")["groups"] or ()
+            return [group for group in groups if group.get("repair") and "given up" not in group["repair"] and not self.readers.record.lossy]
 
         return self.demand("F1", 90, lambda: self.machines.unhealthy() or in_repair())
 
@@ -48,7 +54,7 @@ class Mishaps:
         """The members of a group, its writer first. In a surge it is mostly the hot one."""
         while not (groups := [group for group in self.call("GET", "/v1/status")["groups"] or () if len(group["members"]) >= 3]):
             time.sleep(0.3)
-        group = groups[0] if self.senders.surge and self.random.random() < 0.7 else self.random.choice(groups)
+        group = groups[0] if self.senders.surge and self.random.random() < 0.7 else self.random.choice([group for group in groups if group.get("shards")] or groups)
         members = [self.machines.station(number) for number in self.random.sample(group["members"], 3)]
         self.machines.note("aim at", group, "with", len(self.call("GET", "/v1/plan").get("cells") or ()), "cells lent")
         return sorted(members, key=lambda node: node.name != group.get("leader"))
@@ -62,6 +68,32 @@ class Mishaps:
         self.linger(8, 12)
         yield
         self.senders.surge = 0
+
+    @contextmanager
+    def overload(self) -> Iterator[None]:
+        """A flood at the hot spot, while all stations share one core with programs that never rest."""
+        cores, stations = os.sched_getaffinity(0), self.machines.named("station")
+        hogs = [subprocess.Popen(["nice", "-n", "-5", "taskset", "-c", str(max(cores)), "sh", "-c", "while :; do :; done"]) for _ in range(4)]
+
+        def confine(to: set[int]) -> None:
+            for node in stations:
+                subprocess.run(["taskset", "-apc", ",".join(map(str, to)), str(node.process.pid)], capture_output=True)
+
+        confine({max(cores)})
+        self.senders.surge = 150_000
+        self.linger(10, 14)
+        yield
+        self.senders.surge = 0
+        for hog in hogs:
+            hog.kill()
+            hog.wait()
+        confine(cores)
+
+    @contextmanager
+    def go_sender(self) -> Iterator[None]:
+        with replay(self.machines, self.senders):
+            self.linger(8, 10)
+            yield
 
     @contextmanager
     def no_store(self) -> Iterator[None]:
@@ -135,6 +167,11 @@ class Mishaps:
             self.linger(0, self.random.choice([2, 25]))
 
     @fault
+    def blackout(self) -> None:
+        with self.machines.down(*self.machines.named()):
+            self.linger(0, 8)
+
+    @fault
     def power_cuts_in_a_row(self) -> None:
         for _ in range(3):
             with self.machines.down(*self.machines.named("station")):
@@ -191,6 +228,7 @@ class Mishaps:
     def copied_machine(self) -> None:
         original, partner, _ = self.group()
         twin = self.machines.add(original.name)
+        twin.program = original.program
         self.machines.replace_disk(twin, self.machines.copy(original))
         original.superseded = True
         with self.machines.cut(*self.random.choice([[original], [original, partner]])):
@@ -199,7 +237,7 @@ class Mishaps:
             self.linger(8, 25)
         self.demand("F2", 30, lambda: original.process.poll() is None and f"{original} still runs")
         self.machines.kill(original)
-        self.machines.api.stations = [url for url in self.machines.api.stations if url != original.url]
+        self.machines.retire(original)
 
     @fault
     def wrong_clocks(self) -> None:

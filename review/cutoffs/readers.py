@@ -1,92 +1,25 @@
-"""Senders with late readings and repeats, subscribers, and people who ask. All write down what they sent and got."""
+"""Subscribers, and people who ask. They write down each answer."""
 
-import heapq
 import itertools
-import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
 from random import Random
 
 from cutoffs import columns
+from cutoffs.record import BIN_MS, CITY, EAST, NORTH, SOUTH, TAGS, WEST, Record, spawn
+from cutoffs.roads import Map
 from town import seldom
-from wire import BROKEN, Altered, Cluster, events, now_ms
+from wire import BROKEN, Cluster, events, now_ms
 
-WEST, SOUTH, EAST, NORTH = CITY = 50_000_000, 520_000_000, 50_600_000, 520_400_000
-BIN_MS, HORIZON_MS = 5000, 30_000
-
-
-@dataclass
-class Record:
-    first_ms: int  # the first grace
-    began: int = 0
-    ended: int = 0
-    lossy: bool = False  # several disks of a group were lost, so windows may stay incomplete
-    queries: dict = field(default_factory=dict)  # the standing ones, by name
-    batches: list = field(default_factory=list)  # station, when sent, when acknowledged, readings, verdicts
-    answers: list = field(default_factory=list)  # source, when received, query, answer
-    faults: list = field(default_factory=list)  # name, from, until all were healthy
-    graces: list = field(default_factory=list)  # the first grace, and that plus each late_s, as /v1/graces last stated them
-    demands: list = field(default_factory=list)  # promise, whether it was kept, when, what
+FILTERS = [{}, {}, {"classes": ["bus", "car"]}, {"weight": "distance"}, {"tags": TAGS[1:2]}, {"tags": TAGS[2:], "weight": "distance"}, {"min_speed_mps": 8.33}]
 
 
 def body_of(query: dict, *left_out: str) -> dict:
-    west, south, east, north = (value / 1e7 for value in query["box"])
-    area = {"type": "Polygon", "coordinates": [[[west, south], [east, south], [east, north], [west, north], [west, south]]]}
-    return {"area": area} | {name: value for name, value in query.items() if name not in ("box", "first_end_ms", "made", "deleted", *left_out)}
-
-
-def spawn(work: Callable, *arguments: object) -> None:
-    threading.Thread(target=work, args=arguments, daemon=True).start()
-
-
-class Senders:
-    """No two readings of a second share a place, so each can be found in the archive's files."""
-
-    def __init__(self, api: Cluster, record: Record, seed: int, rate: int, graces: list[int], hot_spot: tuple[int, int]) -> None:
-        self.api, self.record, self.random, self.rate, self.graces, self.hot_spot = api, record, Random(seed), rate, graces, hot_spot
-        self.surge, self.waiting, self.numbers, self.lock, self.pool = 0, [], itertools.count(1), threading.Lock(), ThreadPoolExecutor(200)
-        self.hasty = False  # whether each settled reading is soon followed by a copy that differs
-        spawn(self.run)
-
-    def fresh(self, count: int, hot: bool) -> list[tuple]:
-        random, now = self.random, now_ms()
-        edge = random.choice(self.graces)
-        least, most = random.choice([(0, 40), (0, 40), (-4000, 0), (0, edge), (edge, edge + 1100), (edge // 2, edge // 2 + 900), (0, self.graces[-1] + 3000)])
-        readings = []
-        for number in itertools.islice(self.numbers, count):
-            x, y = (self.hot_spot[0] + random.randrange(20_000), self.hot_spot[1]) if hot else (random.randrange(WEST, EAST), random.randrange(SOUTH, NORTH))
-            readings.append((number, now - random.randint(least, most), x - x % 1000 + number % 1000, y - y % 1000 + number // 1000 % 1000, random.randrange(4000)))
-        return readings
-
-    def plan(self, after_ms: int, readings: list[tuple]) -> None:
-        if readings:
-            with self.lock:
-                heapq.heappush(self.waiting, (now_ms() + after_ms, readings))
-
-    def run(self) -> None:
-        while True:
-            time.sleep(0.1)
-            for readings in self.fresh(self.rate // 20, False), self.fresh(self.rate // 20, False), self.fresh(self.surge // 10, True):
-                self.plan(0, readings)
-                if self.random.random() < 0.3:
-                    self.plan(self.random.choice([0, 200, 1000, 3000]), readings[::2])
-            with self.lock:
-                while self.waiting and self.waiting[0][0] <= now_ms():
-                    self.pool.submit(self.send, heapq.heappop(self.waiting)[1]).add_done_callback(lambda done: done.result())
-
-    def send(self, readings: list[tuple]) -> None:
-        random, sent = self.random, now_ms()
-        station, way = random.choice(self.api.stations), self.api.post_readings if random.random() < 0.15 else self.api.stream_readings
-        verdicts = way(station, readings, 8, ages=True)
-        self.record.batches.append((station, sent, now_ms(), readings, verdicts))
-        reach = self.graces[-1] + HORIZON_MS
-        unsettled = [r for r, verdict in zip(readings, verdicts) if verdict in ("unknown", "shed") and r[1] > sent - reach]
-        self.plan(random.randint(100, 1000 + min(8000, max(0, sent - readings[0][1]))), unsettled)
-        if self.hasty and not isinstance(readings[0], Altered) or random.random() < 0.4:
-            settled = [Altered(r) for r, verdict in zip(readings, verdicts) if verdict in ("saved", "late") or isinstance(verdict, int)]
-            self.plan(random.randrange(1500 if self.hasty else random.choice([*self.graces, reach])), settled[:100])
+    body = {name: value for name, value in query.items() if name not in ("box", "first_end_ms", "made", "deleted", *left_out)}
+    if "box" in query:
+        west, south, east, north = (value / 1e7 for value in query["box"])
+        body["area"] = {"type": "Polygon", "coordinates": [[[west, south], [east, south], [east, north], [west, north], [west, south]]]}
+    return body
 
 
 class Readers:
@@ -104,12 +37,23 @@ class Readers:
         random = self.random
         x, y = random.choice([self.hot_spot, (random.randrange(WEST, EAST), random.randrange(SOUTH, NORTH))])
         size = random.choice([9000, 60_000, 200_000])
-        more = random.choice([{}, {}, {"classes": ["bus", "car"]}, {"weight": "distance"}, {"heading_deg": random.choice([[315, 45], [46, 180], [359, 0]])}])
+        more = random.choice([*FILTERS, {"heading_deg": random.choice([[315, 45], [46, 180], [359, 0]])}])
         return {"box": random.choice([CITY, (x - size, y - size, x + size, y + size)]), "quantiles": [0, 0.5, 0.85, 1], "epsilon": random.choice([0, 0.01, 0.05]),
-                "window_s": random.choice([1, 3, 10, 40]), "refresh_s": random.choice([1, 1, 2, 5]), **more}
+                "window_s": random.choice([1, 3, 10, 40]), "refresh_s": random.choice([1, 1, 2, 5]), "thresholds_mps": [13.89], **more}
 
-    def register(self, grace: int, **fixed: object) -> None:
-        name, query = f"q{next(self.numbers)}", self.invent() | {"grace_ms": grace} | fixed
+    def invent_for_roads(self) -> dict:
+        refresh, window = self.random.choice([(5, 5), (5, 20), (10, 30), (15, 60), (3, 7)])
+        return {"network": "city", "quantiles": [0.5, 0.85], "epsilon": self.random.choice([0, 0.01]), "window_s": window, "refresh_s": refresh,
+                **self.random.choice(FILTERS)}
+
+    def put_map(self, roads: Map) -> None:
+        reply, _ = self.api.insist(self.random, "PUT", "/v1/networks/city", roads.body())
+        self.record.demands.append(("N1", reply.status in (200, 201) and reply.body["segments"] == len(roads.segments()), now_ms(), str(reply.body)))
+        roads.since_ms = reply.body["since_ms"] if self.record.maps else 0
+        self.record.maps[reply.body["version"]] = roads
+
+    def register(self, grace: int, query: dict | None = None, name: str = "", **fixed: object) -> None:
+        name, query = name or f"q{next(self.numbers)}", (query or self.invent()) | {"grace_ms": grace} | fixed
         reply, _ = self.api.insist(self.random, "PUT", "/v1/queries/" + name, body_of(query))
         self.record.demands.append(("Q1", reply.status in (200, 201), now_ms(), str(reply.body)))
         if reply.status in (200, 201):
@@ -149,18 +93,36 @@ class Readers:
         return [name for name, query in list(self.queries.items()) if query.get("history", True) and "deleted" not in query]
 
     def subscribe(self, name: str, gateways: list[str], options: dict, read: Callable) -> None:
+        """It takes a network's window only once it has all its rows."""
         last = {}
         for gateway in itertools.cycle(gateways):
+            rows = {}
             try:
                 body = {"keep_alive_ms": 500, "after_ms": self.record.began - 60_000, "after_ms_of": last, **options}
                 with self.api.open("POST", gateway + "/v1/answers", body) as stream:
                     for _, answer in read(stream):
                         if answer:
+                            rows.setdefault(answer["query"], []).append((name, now_ms(), answer))
+                        if answer and not answer.get("rows_left"):
                             last[answer["query"]] = answer["end_ms"]
-                            self.heard.append((name, now_ms(), answer))
+                            self.heard += rows.pop(answer["query"])
             except BROKEN:
                 pass
             time.sleep(0.2)
+
+    def roam(self, name: str) -> None:
+        """Follows one query, and keeps moving to another gateway, mostly in the middle of a window."""
+        random, headers = Random(name), {}
+        for gateway in itertools.cycle(self.api.gateways):
+            start = "" if headers else f"&after_ms={self.queries[name]['first_end_ms'] - 1}"
+            try:
+                with self.api.open("GET", f"{gateway}/v1/answers?keep_alive_ms=500&query={name}{start}", headers=headers) as stream:
+                    for event, answer in itertools.islice(events(stream), random.randrange(20, 300)):
+                        if answer:
+                            headers = {"Last-Event-ID": event}
+                            self.heard.append(("roaming", now_ms(), answer))
+            except BROKEN:
+                time.sleep(0.2)
 
     def fetch(self, source: str, gateway: str, query: dict, path: str, body: dict | None = None) -> list[dict]:
         reply = self.api.call("POST" if body else "GET", gateway + path, body, timeout=20)
@@ -190,6 +152,8 @@ class Readers:
             end, step = at - at % BIN_MS, BIN_MS * random.choice([1, 1, 3])
             self.ask(gateway, self.invent(), at - at % 1000)
             self.ask_archive(gateway, self.invent(), end - 3 * step, end, step)
+            if random.random() < 0.1:
+                self.ask_archive(gateway, self.invent_for_roads(), end - step, end, step)
             names = self.with_history()
             for name in random.sample(names, min(3, len(names))):
                 self.ask_history(gateway, name, end - 3 * step, end, step)
