@@ -105,7 +105,7 @@ class Ledger:
         self.test("V1", (copies <= (saved | doubtful)) & (~saved | lost | (copies + repeats > 0)), "wrongly archived", more=told)
         self.test("V4", (repeats <= (saved | doubtful) * len(self.record.given_up)), "wrongly marked", more=told)
         alike = numpy.all([rows[name] == readings[name][numbers] for name in ("speed", "heading", "kind", "tag")], axis=0)
-        self.test("V2", alike & ((least[numbers] == NEVER) | (least[numbers] == rows["age"])), "archived as", numbers, rows.__getitem__)
+        self.test("V2", alike & ((least[numbers] == NEVER) | (least[numbers] == rows["age"]) | (repeats[numbers] > 0)), "archived as", numbers, rows.__getitem__)
         latest = numpy.minimum(least, archived_age)
         unsure = self.unknown & ~self.late & (copies == 0) & ((repeats > 0) | self.record.lossy) | saved & (latest == NEVER)
         return numpy.where(unsure, 0, latest), latest

@@ -30,4 +30,4 @@ def build(program: Path) -> None:
 
 
 if __name__ == "__main__":
-    build(Path(sys.argv[1]).resolve() / "gridline-next")
+    build(Path(sys.argv[1]).resolve() / "next" / "gridline")  # away from gridline-station, which would pass for the same build

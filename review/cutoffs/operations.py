@@ -57,7 +57,7 @@ class Operations(Mishaps):
 
     def forward_back_and_forward(self, between: Callable[[], None]) -> tuple[Path, Path]:
         old, nodes = self.machines.program, self.machines.named()
-        new, last = old.with_name("gridline-next"), self.random.choice(nodes)
+        new, last = old.parent / "next" / "gridline", self.random.choice(nodes)
         self.roll(new, nodes, between)
         self.roll(old, nodes, between)
         self.roll(new, [node for node in nodes if node is not last], between)
@@ -96,6 +96,8 @@ class Operations(Mishaps):
         self.machines.replace_disk(self.random.choice(absent), None)
         with ThreadPoolExecutor() as pool:
             list(pool.map(lambda node: self.refuses_to_run(node, old, new), absent))
+            self.machines.kill(*(coordinators := self.machines.named("coordinator")))
+            list(pool.map(lambda node: self.refuses_to_run(node, old, new), coordinators))
         done, said = self.finalize()
         self.note("P1", done and "already" in said, said)
 

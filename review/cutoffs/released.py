@@ -57,7 +57,8 @@ class Upgrade:
 
     def command(self, *words: object) -> None:
         done = subprocess.run([self.local.program, *words, "--dir", self.local.manifest_path.parent], capture_output=True, text=True)
-        self.tally.test("P5", done.returncode == 0, now_ms(), words, done.stdout, done.stderr)
+        print(done.stdout, done.stderr, flush=True)
+        done.check_returncode()
 
     def definitions(self) -> dict[str, dict]:
         listed = {query["id"]: self.call("GET", "/v1/queries/" + query["id"]) for query in self.call("GET", "/v1/queries")["queries"]}
@@ -142,9 +143,11 @@ def main() -> int:
     options.folder.mkdir()
     print("seed", options.seed, flush=True)
     upgrade = Upgrade(options.format, options.old.resolve(), options.folder.resolve(), options.seed)
-    with upgrade.local:
-        upgrade.run(options.new.resolve())
-    upgrade.tally.report()
+    try:
+        with upgrade.local:
+            upgrade.run(options.new.resolve())
+    finally:
+        upgrade.tally.report()
     return int(bool(upgrade.tally.broken))
 
 

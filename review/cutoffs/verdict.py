@@ -61,9 +61,9 @@ def check_numbers(tally: Tally, truth: Truth, query: dict, heard: list[tuple[str
             tally.test("N4", len(untagged) <= answer.get("without_tag", 0) <= most, at, source, "without a tag are", len(untagged), answer)
         if segment is not None:
             tally.test("N3", answer.get("close_calls", 0) == own.close[rows].sum(), at, source, "close calls are", own.close[rows].sum(), answer)
-        if segment is not None and source.startswith("live"):
+        if "unmatched" in answer:
             right = unmatched(version, answer["start_ms"], answer["end_ms"], answer["cutoff_ms"])
-            tally.test("N3", answer.get("unmatched", 0) in right, at, source, "unmatched are", right, answer)
+            tally.test("N3", answer["unmatched"] in right, at, source, "unmatched are", right, answer)
 
 
 class Verdict(Tally):
