@@ -213,7 +213,7 @@ class Operations(Mishaps):
     def volumes_move(self) -> None:
         self.machines.start(*(self.machines.add(node.name, node.folder) for node in self.lose_two()[0]))
 
-    def give_up(self, flag: str) -> None:
+    def give_up(self, flag: str) -> list[Node]:
         dead, died = self.lose_two()
         if flag == "--replaced":
             for node in dead:
@@ -225,6 +225,7 @@ class Operations(Mishaps):
         self.readers.record.given_up.append((died, now_ms()))
         self.senders.send_again(died - 4000, died + 4000)
         time.sleep(15)
+        return dead
 
     @fault
     def two_are_lost(self) -> None:
@@ -233,3 +234,15 @@ class Operations(Mishaps):
     @fault
     def two_are_replaced(self) -> None:
         self.give_up("--replaced")
+
+    @fault
+    def two_are_found(self) -> None:
+        """The machines that were given up return in turn, with the first copies of what has been saved again."""
+        for node in self.give_up("--replaced"):
+            self.recover()
+            self.machines.kill(successor := self.machines.station(int(node.name.split("-")[1])))
+            node.superseded = False
+            self.machines.retire(successor)
+            self.machines.start(node)
+        with self.machines.down(*self.machines.named("merger")):
+            self.linger(0, 2)
