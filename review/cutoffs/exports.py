@@ -30,7 +30,7 @@ class KafkaExport:
     def __init__(self, jars: Path, machines: Machines, readers: Readers, names: list[str]) -> None:
         from kafka.admin import KafkaAdminClient, NewTopic
 
-        self.machines, self.readers, self.names, self.calm = machines, readers, names, False
+        self.machines, self.readers, self.names = machines, readers, names
         folder, java = machines.folder / "kafka", ["java", "-Xmx512m", "-XX:TieredStopAtLevel=1", "-cp", f"{jars.resolve()}/*"]
         folder.mkdir()
         (folder / "settings").write_text(SETTINGS)
@@ -57,13 +57,15 @@ class KafkaExport:
 
         consumer, partitions = KafkaConsumer(bootstrap_servers=BROKER, auto_offset_reset="earliest"), [TopicPartition("answers", i) for i in range(3)]
         consumer.assign(partitions)
-        ends = consumer.end_offsets(partitions)
+        ends, wrong = consumer.end_offsets(partitions), []
         while any(consumer.position(partition) < end for partition, end in ends.items()):
             for message in (message for some in consumer.poll(1000).values() for message in some):
                 answer = json.loads(message.value)
                 self.readers.heard.append(("kafka", now_ms(), answer))
                 if message.key.decode() != answer["query"] + ("\t" + answer["segment"] if "segment" in answer else ""):
-                    self.readers.record.demands.append(("X1", False, now_ms(), f"the key {message.key} for {answer}"))
+                    wrong.append(f"the key {message.key} for {answer}")
+        missing = set(self.names) - {answer["query"] for source, _, answer in self.readers.heard if source == "kafka"}
+        self.readers.record.demands.append(("X1", not wrong and not missing, now_ms(), f"{wrong[:1]}; no message of {missing}"))
 
 
 def table_of(machines: Machines, readers: Readers, name: str, start: int, end: int) -> str:

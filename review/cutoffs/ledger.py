@@ -5,7 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import numpy
-from cutoffs.record import EARLY, EXPIRED, HORIZON_MS, INVALID, LATE, MALFORMED, SAVED_AT_SOME_AGE, SOUTH, TAGS, UNKNOWN, WEST, Batch, Record
+from cutoffs.record import EARLY, EXPIRED, HORIZON_MS, INVALID, LATE, MALFORMED, SAVED_AT_SOME_AGE, SHED, SOUTH, TAGS, UNKNOWN, WEST, Batch, Record
 from cutoffs.tally import Tally
 from pyarrow import array, compute, parquet
 
@@ -49,6 +49,7 @@ class Ledger:
     def add(self, batch: Batch) -> None:
         aged, ages = batch.numbers[batch.statuses >= 0], batch.statuses[batch.statuses >= 0]
         self.tally.figures["saved again"] += int(self.saved[aged].sum())
+        self.tally.figures["shed, each time"] += int((batch.statuses == SHED).sum())
         self.least[aged], self.most[aged] = numpy.minimum(self.least[aged], ages), numpy.maximum(self.most[aged], ages)
         self.saved[aged] = True
         for said, status in (self.saved, SAVED_AT_SOME_AGE), (self.late, LATE), (self.unknown, UNKNOWN):
@@ -83,6 +84,13 @@ class Ledger:
             lost |= (died - 4000 <= at) & (at <= died + 5000)
         return lost
 
+    def check_marks(self, rows: numpy.ndarray, numbers: numpy.ndarray) -> None:
+        """Only a reading from before a give-up that arrived after it may be marked."""
+        taken, fits = 1000 * self.second[numbers], numpy.zeros(len(rows), bool)
+        for _, given_up in self.record.given_up:
+            fits |= (taken < given_up) & (taken + 1000 * rows["age"].astype(int) > given_up - 3000)
+        self.test("V4", fits, "marked for no reason", numbers, rows.__getitem__)
+
     def check_archive(self, rows: numpy.ndarray) -> tuple[numpy.ndarray, numpy.ndarray]:
         readings, saved, least, figures = self.readings, self.saved, self.least, self.tally.figures
         places = place(self.second, readings["x"], readings["y"])
@@ -90,6 +98,7 @@ class Ledger:
         numbers = order[numpy.minimum(numpy.searchsorted(places[order], rows["place"]), len(order) - 1)]
         self.test("V1", places[numbers] == rows["place"], "archived and never sent, beside", numbers, rows.__getitem__)
         repeats, plain = numpy.bincount(numbers[rows["may_repeat"]], minlength=len(places)), ~rows["may_repeat"]
+        self.check_marks(rows[~plain], numbers[~plain])
         rows, numbers = rows[plain], numbers[plain]
         copies, archived_age = numpy.bincount(numbers, minlength=len(places)), numpy.full(len(places), NEVER, numpy.int16)
         archived_age[numbers] = rows["age"]

@@ -11,8 +11,9 @@ Spoiler = Callable[[Record, numpy.ndarray], numpy.ndarray | None]
 
 
 def find(record: Record, source: str, *having: str) -> int:
-    """Returns the place of an answer with numbers, in the middle of the run."""
-    fit = [i for i, (by, _, _, answer) in enumerate(record.answers) if by.startswith(source) and answer["status"] == "ok" and all(map(answer.get, having))]
+    """Returns the place of an answer with numbers, in the middle of the run. It is a segment's only if that is asked for."""
+    fit = [i for i, (by, _, _, answer) in enumerate(record.answers)
+           if by.startswith(source) and answer["status"] == "ok" and all(map(answer.get, having)) and ("segment" in answer) == ("segment" in having)]
     return fit[len(fit) // 2]
 
 
@@ -29,7 +30,7 @@ def shift_a_percentile(record: Record, _: numpy.ndarray) -> None:
 
 
 def drop_a_row(record: Record, _: numpy.ndarray) -> None:
-    del record.answers[find(record, "live roaming", "rows_left")]
+    del record.answers[find(record, "live roaming", "segment", "rows_left")]
 
 
 def repeat_an_answer(record: Record, _: numpy.ndarray) -> None:
@@ -56,13 +57,13 @@ def change_a_row(field: str) -> Spoiler:
 
 
 SPOILERS: dict[str, tuple[str, Spoiler]] = {
-    "a live count is one more": ("G3", add("live", "count", 1, "area")),
+    "a live count is one more": ("G3", add("live", "count", 1)),
     "a segment's count is one less": ("N2", add("live", "count", -1, "segment")),
     "a segment's count in history": ("N2", add("history", "count", 1, "segment")),
     "a segment's count in the archive": ("N2", add("archive", "count", 1, "segment")),
-    "close calls": ("N3", add("live", "close_calls", 1)),
-    "unmatched": ("N3", add("live", "unmatched", 1)),
-    "without a tag": ("N4", add("live", "without_tag", 1)),
+    "close calls": ("N3", add("live", "close_calls", 1, "segment")),
+    "unmatched": ("N3", add("live", "unmatched", 1, "segment")),
+    "without a tag": ("N4", add("live", "without_tag", 1, "segment")),
     "a mean": ("A7", add("ask", "mean_mps", 0.002)),
     "a cut-off": ("G4", add("live", "cutoff_ms", 1000)),
     "a percentile": ("A2", shift_a_percentile),
