@@ -25,7 +25,7 @@ from cutoffs.machines import Machines
 from cutoffs.mishaps import FAULTS, Mishaps
 from cutoffs.operations import SEAMLESS, Operations
 from cutoffs.readers import Readers
-from cutoffs.record import BIN_MS, CITY, HORIZON_MS, SOUTH, WEST, Fault, Record, spawn
+from cutoffs.record import BIN_MS, CITY, HORIZON_MS, SOUTH, TAGS, WEST, Fault, Record, spawn
 from cutoffs.roads import Map, invent_streets
 from cutoffs.senders import Senders
 from cutoffs.verdict import Verdict
@@ -97,9 +97,18 @@ def register(readers: Readers, roads: Map, graces: list[int]) -> None:
             readers.register(grace)
     readers.put_map(roads)
     readers.register(graces[0], {"network": "city", "quantiles": [0.5, 0.85], "epsilon": 0.01, "window_s": 10, "refresh_s": 5}, "roads")
-    for grace in graces[0], graces[-1]:
-        readers.register(grace, readers.invent_for_roads())
+    readers.register(graces[0], readers.invent_for_roads(), tags=TAGS[1:3])
+    readers.register(graces[-1], readers.invent_for_roads())
     spawn(readers.roam, "roads")
+
+
+def report_stalls() -> None:
+    """A stall excuses nothing, but helps to explain a missed time."""
+    while True:
+        before = now_ms()
+        time.sleep(0.1)
+        if now_ms() - before > 1100:
+            print(before, f"this program stalled for {now_ms() - before - 100} ms", flush=True)
 
 
 def inflict(operations: Operations, names: list[str]) -> None:
@@ -131,6 +140,7 @@ def run(options: argparse.Namespace) -> Record:
     operations.note_graces()
     register(readers, Map(streets, 8, random.random() < 0.3), graces)
     kafka = options.kafka and exports.KafkaExport(options.kafka, machines, readers, ["roads", "q0", "q1", "q2"])
+    spawn(report_stalls)
     spawn(readers.keep_changing, Random(f"streets {options.seed}"))
     time.sleep(12)
     plan = [name + random.choice(["", "", "+surge"]) for name in random.sample(DRAWN, options.faults)]

@@ -166,6 +166,18 @@ class Operations(Mishaps):
         self.add_machines()
         self.faults_in_a_move()
 
+    @fault
+    def outages_in_moves(self) -> None:
+        """For a small data centre. All stations stop while shards move, and a merger may miss all of it."""
+        for _ in range(3):
+            self.add_machines()
+            with self.away(*self.machines.named("merger")[:self.random.randrange(2)]):
+                self.linger(0, 7)
+                with self.machines.down(*self.machines.named("station")):
+                    self.linger(0.5, 8)
+                self.linger(0, 10)
+            self.recover()
+
     def remove(self, meanwhile: Callable[[list[Node]], None]) -> None:
         leaving = self.random.sample(self.machines.named("station"), 2)
         with ThreadPoolExecutor() as pool:

@@ -63,7 +63,7 @@ SPOILERS: dict[str, tuple[str, Spoiler]] = {
     "a segment's count in the archive": ("N2", add("archive", "count", 1, "segment")),
     "close calls": ("N3", add("live", "close_calls", 1, "segment")),
     "unmatched": ("N3", add("live", "unmatched", 1, "segment")),
-    "without a tag": ("N4", add("live", "without_tag", 1, "segment")),
+    "without a tag": ("N4", add("live", "without_tag", 1)),
     "a mean": ("A7", add("ask", "mean_mps", 0.002)),
     "a cut-off": ("G4", add("live", "cutoff_ms", 1000)),
     "a percentile": ("A2", shift_a_percentile),

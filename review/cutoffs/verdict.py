@@ -56,7 +56,7 @@ def check_numbers(tally: Tally, truth: Truth, query: dict, heard: list[tuple[str
             continue
         for promise, kept, figure in test_figures(query, answer, own.speed[rows]):
             tally.test(promise, kept, at, source, figure, answer)
-        if "tags" in query and answer.get("without_tag") != -1:
+        if query.keys() & {"tags", "classes", "heading_deg"} == {"tags"} and answer.get("without_tag") != -1:
             untagged, most = place(segment, version, (TAGS[0],)).counted(answer)
             tally.test("N4", len(untagged) <= answer.get("without_tag", 0) <= most, at, source, "without a tag are", len(untagged), answer)
         if segment is not None:
