@@ -175,6 +175,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Quick tests](quick-tests.md) | One switch for the long tests, and ports that no outgoing connection can take. |
 | [An independent review](independent-review.md) | A second checker, which shares nothing with the program, and what it found. |
 | [An independent check](independent-check.md) | Real processes were held to the promises of 0.8.0, with cut-offs and the archive. Every run, and what broke. |
+| [An independent check of 0.10.0](independent-check-0.10.md) | Tags, roads, rolling upgrades, lost machines, hubs and every released format, held to the promises under faults. |
 | [An independent reading](code-reading.md) | Bugs that random faults seldom reach. The size of the code, and its mechanisms. |
 | [One setting for late readings](one-setting.md) | `late_s` replaces the ladder, the old names state one later grace, and every checker counts by the age in the acknowledgement. |
 | [Adding a grace while a group is away](adding-graces.md) | Its first second is stated in a second commit, once every group has taken it up. |

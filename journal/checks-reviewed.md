@@ -174,3 +174,19 @@ The review's own programs gave three kinds of false alarm:
 F1's misses by a fraction of a second are the system's, and its limit stays. In seed 88101, beside a dead member and a bad disk, the first whole second began after 7.2, 7.8 and 9.6 s, and was answered after 12.2, 12.9 and 14.8 s: each time with the last window in doubt, when its patience ended.
 
 `gridline-lab faults --archive` now checks the archive too, and CI runs it.
+
+## Since 0.9.0
+
+These changes were read by someone who wrote none of them. The tests were not run again for this.
+
+| change | verdict |
+|---|---|
+| A backlog's test allows 0.85 of the CPU, where it allowed 0.6 (0f59917c, 3534f077). | The limit itself was raised on purpose. The test used to read it from the code, and now states it, and the uplink's 0.6 too. So its form is stricter. |
+| The simulation excuses a close whose only two holders both lost their disks (d0e7ecb0). | Fair. It needs two bad disks in one epoch, no other holder and no copy left, and excuses only `incomplete`. It is a little wide: it does not ask whether the third member's log could have proved those seconds. |
+| Two tests of narrow uplinks send no tags (67500cce). | They have the workload that their times were set for, so nothing that they had is lost. But with tags they failed in four seeds of four, and no test now times a tagged recovery on such links. The manual states the cost. |
+| Schemathesis takes 431 for a refusal (f705c516). | Fair. It is a documented refusal, and valid requests still may not get it. |
+| The archive must pass only the seconds that were given up (501751ef). | Fair for the half of the seeds that stop both replacements. Looser for the others, in which the archive could still be held to the last minute. |
+| The lab takes a delayed acknowledgement after a give-up as `unknown` (263b9aad). | Looser: it no longer demands that such a reading counts. `review/cutoffs` demands that, in the archive and in every answer. |
+| One vehicle's simulation kept the real rate for opening an area (1f7f6f55). | That hid a wrong standstill. 824f1c12 mended the product, and took the change back. |
+| The mergers' tests close an area after one quiet second, and the product after ten minutes (84358088). | Fair, since closing would otherwise not be reached. A new test has the real time. |
+| Mock servers have addresses of their own (0fe1ba2c), a test of routing has no backup (349a42bb), and the guide's test finds its files by a variable (09d04882). | Fair. No assertion changed. |

@@ -1,5 +1,7 @@
 # An independent check of 0.8.0
 
+The [check of 0.10.0](independent-check-0.10.md) has an entry of its own.
+
 Authors' tests share their authors' assumptions. So reviewers who wrote none of the code listed the promises, and held real processes to them:
 first [while there were two cores](#the-earlier-check-with-both-cores), and again once the pair was the only one, and later graces and the archive were built.
 It was repeated after the work on speed, and [on the last code](#the-last-check-of-080).
