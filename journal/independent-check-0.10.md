@@ -30,7 +30,7 @@ A station whose index forgot one reading in 4,096 was caught too: five readings 
 
 ## Every run
 
-Up to six clusters shared six cores of a busy machine. An answer that several subscribers got alike is counted once.
+Up to ten clusters shared six cores of a busy machine. An answer that several subscribers got alike is counted once.
 
 | seed | commit | what | saved | answers counted again | broken |
 |---|---|---|--:|--:|---|
@@ -59,7 +59,7 @@ Up to six clusters shared six cores of a busy machine. An answer that several su
 
 **Earlier releases.** Each of formats 1 to 8 was killed under 4,000 readings a second, and opened by 018b6576. Formats 7 and 8 had later graces, streets and the archive.
 Every saved reading counted once, every query and every final step of history was unchanged, and so they were in a new cluster that restored the old backup.
-The first try of format 8 has no verdict: its backup was not made, at a time when the machine's disk stalled.
+The first try of format 8 has no verdict: the old program made no backup, and the checker did not keep its reason. That was in the half minute that is named below.
 
 **Long periods.** 80 days with 2 million imported readings were asked about 724 times, in four time zones and across a change of the clocks. That was before and after they were summed, while the gateways were killed,
 and after three days were replaced. All 97,454 answers were right.
@@ -79,7 +79,7 @@ It now speaks `gridline-readings/4`, and demands the exact count. No answer was 
 | they return after a minute on new hardware, with their ids | 2,132 | 888, likewise | 48 |
 | they return without their ids; without their disks | 19,916; 19,864 | 9,080; 9,048 | 72 |
 
-The late windows of the third and fourth rows fall in the same half minute, in which a cluster of 0.9.0 on the same disk failed too. With the script's first version both rows had none.
+The late windows of the third and fourth rows fall in the same half minute, in which an unrelated cluster on the same disk took 24 s to start. We take that for a stall of the disk. With the script's first version both rows had none.
 In the last row the doubt stays, since the script knows neither `--volume-id` nor `machine remove`.
 
 After a long cut between the coordinators, a firewall that forgets, and a leader that loses large packets, the cluster went on within 8 s. Two further cases no longer have their premise.

@@ -46,7 +46,7 @@ A city of 36 stations, at 215456f0, lost power in a district for two minutes. No
 
 ## With later graces and the archive
 
-[review/cutoffs](../review/README.md#late-readings-and-the-archive) is new. It sends 1,000 new readings a second, or 5,000 in a surge, of which about half are late. Every kill also drops what was not synced.
+[review/cutoffs](../review/README.md#late-readings-roads-and-an-operators-work) is new. It sends 1,000 new readings a second, or 5,000 in a surge, of which about half are late. Every kill also drops what was not synced.
 
 An acknowledgement gives only an upper bound on a reading's grace, and an `unknown` reading may or may not count. Allowing for both would give each count a range, in which a double could hide.
 So the archive's files are held against the acknowledgements, and then say when each reading was due. Every answer must be exact for that. The check caught each of 25 spoilings of a record.
