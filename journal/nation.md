@@ -73,6 +73,41 @@ Each is one run on a busy machine. No window or row was missed or incomplete, al
 
 The mergers restarted within the first 95 s, and so had little to read again. With full windows at full size that is 2,000 M readings, which has not been tried.
 
+## On a quiet machine
+
+These are 018b6576 at full size for 180 s, on 32 cores. No checked answer was wrong.
+
+| | core-seconds that the host withheld | small queries' p99 | last row | unsaved | cores: all nodes, senders | GB | bytes between zones |
+|---|---|---|---|---|---|---|---|
+| steady | 6, 5 | 579, 582 ms | 1.9, 2.15 s | 0 | 7.0, 7.1; 2.3 | 15, 16 | 66, 67 |
+| steady | 1,181 | 1,440 ms | 5.0 s | 0 | 12.7; 3.5 | 17 | 77 |
+| `--upkeep --routed` | 153 | never | never | 4.6% | 14.8; 9.1 | 23 | 56 |
+
+## A backlog that did not end
+
+The last of those runs missed no window during its restarts, but never recovered from them. It had missed 68,000 windows before the zone went dark, and then missed 72%.
+Two other runs had the same look. On six machines, a writer changed and the senders then grew to 24 GB, though the stations used a third of a core each and shed 1%.
+And after a stall at 20,000 readings a second, one station shed 18,000 delayed readings a second and saved 100.
+
+We guessed at repairs, spooling and hedges. In small runs on full cores, profiles of each ten seconds showed no repairs or hedges to speak of, and spooling was 5% of the stations' CPU. The causes were these:
+
+| cause | how we knew | the change | by itself |
+|---|---|---|---|
+| One `shed` or `unknown` reading in a batch halved the sender's window. Each batch has readings of every group, so one new writer kept every supplier to 32,768 readings for each round trip. | From the code, and the six machines' counts: 2% `unknown`, and seven changes of one group's writer. At 1.2 s a round trip that is 27,000 a second, and the mean supplier has 42,000. | The window shrinks when over a quarter of the last second's readings have failed. | In a test with one group of twelve down, it grows to 262,144, where it fell to 32,768. No small run fills a window, so none shows this. |
+| Each of 576 routes ranked, sorted and tried all its waiting batches 20 times a second. | 17 to 31% of the senders' CPU. | All are tried once a second. Other looks merge in the new ones, and skip those that must fail like an earlier one. | A look at 1,200 takes 18 µs, and took 111. With cold caches and the sending it is still a quarter of the senders' CPU. |
+| A new writer leaves old readings `unknown` until it has read their seconds. The resends went to other stations, which forwarded them back. Those were then avoided, and each route dialled a new scout every second. | Dialling was 29% of the senders' CPU in the most starved run, and 8% in another. | A resend stays with a writer that saves others, for eight tries. | Little: dialling fell from 8% to 7% during the restarts, and from 4% to 2% after them. Forwarded bytes were a tenth fewer. |
+| Each route had its own free allowance of 2,000 resends a second. For 48 senders that is 1.15 M. | Stations shed 1 M a second, of a load of 250,000. | The routes that use it share it. | In the first 80 s, 5.3 M were shed, against 10.2 M in a run with only the changes above. |
+
+One allowance for the whole sender was not chosen. After an outage, each of a city's 400 routes needs one free batch to earn a budget again, and they would have waited in turn for minutes.
+
+These are `--upkeep --routed` at 250,000 readings a second, with 100,000 segments and 2,000 queries. Each is one run, on ten cores that other work kept full, so they compare only roughly. The first two ran side by side, got eight more busy cores near second 115, and were stopped without a report.
+
+| | saved, shed a second: after the restarts | in the dark | spans of 5 s with over 1% of the windows missed | at the end |
+|---|---|---|---|---|
+| before | 85,000, 961,000 | 35,000, 1,130,000 | 12 | |
+| the first three changes | 334,000, 750,000 | 112,000, 988,000 | 0 | |
+| all four, and with stations that write off what is dear to shed (0cc0283a) | 250,000, 117,000 | 203,000, 165,000 | 0 | All was saved, and every window complete. p99 was 1,920 ms in the restarts, and 2,040 in the dark. |
+
 ## A quarter of an hour
 
 We ran 20,000 segments at 30,000 readings a second for 840 s, with a `--refresh` of 10 s. From the fourth minute to the last, the mergers had 630 to 800 MB, the gateways 210 to 310, and the stations 350 to 390.
