@@ -43,9 +43,9 @@ func (r *Router) sheds(now node.Now, own wire.Shedding, key batchKey, vehicle ui
 		leader = key.queue.shedding
 	}
 	switch {
-	case key.delayed:
+	case key.delayed: // Other vehicles are shed in each second. A resend counts as demand, so it must have the same chance as a new reading.
 		return r.heldOf[delayedKind] >= maxHeldDelayed || r.held > MaxHeldPerGroup/2 && key.queue.held > MaxHeldPerGroup/2 ||
-			max(own.Delayed, leader.Delayed).Includes(vehicle)
+			max(own.Delayed, leader.Delayed).Includes(vehicle+uint64(key.second)<<32)
 	case !old:
 		return leader.Vehicles > 0 && r.demandDrop.ease(leader.Vehicles, key.second).Includes(vehicle)
 	}
