@@ -19,7 +19,7 @@ import (
 // needs the earlier seconds of its period, and repair covers half of the margin.
 const arrivalsMargin = 2 * (ledger.MaxPeriod + 2)
 
-// arrivalsKind is a framestore.Kind.
+// arrivalsKind is the framestore.Kind of the store of arrivals.
 type arrivalsKind struct{}
 
 func (arrivalsKind) Peek(encoded []byte) (wire.Series, reading.Second, bool) {
@@ -56,7 +56,8 @@ func (g *group) lacksArrivals(e *epoch.Epoch, at reading.Second) bool {
 	return e.Late() > 0 && at >= store.Oldest(series) && !store.Has(series, at)
 }
 
-// belongTogether reports whether the arrivals belong to a frame. Empty arrivals belong to any frame.
+// belongTogether reports whether encoded arrivals are of the same second as a frame, and have the frame's digest. It also reports
+// true if no arrivals are given.
 func belongTogether(f *frame.Frame, digest epoch.Hash, arrivals []byte) bool {
 	a, err := ledger.ReadArrivals(arrivals)
 	return len(arrivals) == 0 || err == nil && a.Group == f.Group && a.Second == f.Second && a.Digest() == digest
@@ -67,7 +68,8 @@ func belongTogether(f *frame.Frame, digest epoch.Hash, arrivals []byte) bool {
 // that was late stays late. It reports false if the station cannot tell which epoch applies.
 func (g *group) lateOf(at reading.Second) (late reading.Second, known bool) {
 	times := g.station.view.City.Schedule
-	if at < g.row().First && at >= g.station.view.Cluster.First { // It may have been given a shard since.
+	// The second is from before the group existed, but the group may since have been given a shard with readings of it.
+	if at < g.row().First && at >= g.station.view.Cluster.First {
 		return times.LateOf(at), true
 	}
 	if times.LateOf(at) == 0 || g.predates(at) {
@@ -86,8 +88,9 @@ func (g *group) lateOf(at reading.Second) (late reading.Second, known bool) {
 	return late, true
 }
 
-// epochAt returns the newest epoch that began with a second or before it. It returns nil if that depends on a hand-over of which the
-// station has not heard, and the late_s or the shards change with it.
+// epochAt returns the newest epoch that began with a second or before it, or nil if there is none. It also returns nil if a
+// pending hand-over may already have taken the second, and would change the late_s or the shards. The station cannot then tell
+// which rules apply.
 func (g *group) epochAt(at reading.Second) (own *epoch.Epoch) {
 	epochs, inside := g.row().Epochs, false
 	for i := range epochs {

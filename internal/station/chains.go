@@ -16,17 +16,22 @@ import (
 	"github.com/gridline/gridline/internal/station/rounds"
 )
 
+// This file keeps each epoch's hash chain of digests (package chain), and fetches the digests that the station lacks. The
+// coordinators record only one link of an epoch's chain. With the digests that lead to that link, the station can check any frame
+// that it rebuilds or copies, without trusting the sender.
+
 const (
-	// chainReplyDigests is about the most that one reply holds.
+	// chainReplyDigests is about the most digests that one reply holds.
 	chainReplyDigests = 1024
-	// Missing digests are asked for from one station in each round, and then from all at once and ever more slowly, with pauses of up to maxChainPause.
+	// The station first asks for missing digests from one other station in each round. Then it asks all of them at once, with
+	// pauses that grow up to maxChainPause.
 	maxChainPause = 10 * time.Second
 	// A station's health no longer waits for missing digests once each other station has been
 	// asked chainTries times, and the members have said that they lack them.
 	chainTries = 3
 )
 
-// extendChain adds the seals that the log has gained.
+// extendChain adds the log's new final seals to the epoch's chain.
 func (seat *seat) extendChain() {
 	if seat.chained < seat.Sealed() {
 		seat.chained = max(seat.chained, seat.Base().Second)
@@ -53,8 +58,9 @@ func (seat *seat) newestSeal() reading.Second {
 	return max(seat.Sealed(), seat.group.station.anchor(seat.Epoch(), ownership.Forever).Second, seat.Epoch().Record.Second)
 }
 
-// anchor returns the link from which a second's digest follows: the coordinators' record, if it reaches that far. Beyond the
-// record a member goes by the seals that it has been sent, or that the witnesses of an epoch in doubt had.
+// anchor returns the trusted link against which a second's digest is checked: the coordinators' record, if that reaches the
+// second or the epoch is closed. Beyond the record, the anchor is the newest link that this station has, or that a witness of an
+// epoch in doubt had, whichever is later.
 func (s *Station) anchor(e *epoch.Epoch, second reading.Second) epoch.Link {
 	if second <= e.Record.Second || e.Closed {
 		return e.Record
@@ -65,11 +71,13 @@ func (s *Station) anchor(e *epoch.Epoch, second reading.Second) epoch.Link {
 	return e.Framed()
 }
 
+// digestOf returns a second's digest, and reports false unless the station's chain leads from it to the anchor.
 func (s *Station) digestOf(e *epoch.Epoch, second reading.Second) (epoch.Hash, bool) {
 	return s.chains.Of(e.ID).Digest(s.anchor(e, second), second)
 }
 
-// wanted returns the links before which the station lacks an epoch's digests.
+// wanted returns the links at which the station's chain of an epoch breaks off, going back from the record and from the newest
+// anchor. The digests before those links have to be fetched.
 func (s *Station) wanted(e *epoch.Epoch) (links []epoch.Link) {
 	c, from := s.chains.Of(e.ID), e.First
 	needed := s.oldestWanted(e.Group)
@@ -82,6 +90,7 @@ func (s *Station) wanted(e *epoch.Epoch) (links []epoch.Link) {
 	return links
 }
 
+// oldestWanted returns the oldest second of a group whose digest is worth fetching.
 func (s *Station) oldestWanted(group city.StationID) reading.Second {
 	return s.frames.Wanted(group, s.frames.Oldest(wire.Series{Group: group}), framestore.Margin/4)
 }
@@ -126,6 +135,7 @@ func (g *group) fetchChains(now node.Now) {
 	}
 }
 
+// sendChain answers a request for the digests that lead to a link. The asker checks them, so unverified digests will do.
 func (s *Station) sendChain(to string, m *wire.ChainRequest) {
 	if s.findGroup(m.Epoch.Group) == nil || s.epoch(m.Epoch) == nil {
 		return
@@ -137,6 +147,7 @@ func (s *Station) sendChain(to string, m *wire.ChainRequest) {
 	s.Env.Send(to, &wire.ChainReply{Epoch: m.Epoch, Base: section.Base, Digests: section.Digests})
 }
 
+// receiveChain keeps the digests of a reply if they lead to a link that the station wants. It notes a sender that had none.
 func (s *Station) receiveChain(now node.Now, from string, m *wire.ChainReply) {
 	e, g := s.epoch(m.Epoch), s.findGroup(m.Epoch.Group)
 	if e == nil || g == nil {
@@ -164,20 +175,22 @@ func (s *Station) receiveChain(now node.Now, from string, m *wire.ChainReply) {
 	}
 }
 
-// noteDigests is called when a station has sent some that were missing. It may have more.
+// noteDigests is called when another station has sent some missing digests. That station may have more, so it is asked first next
+// time.
 func (g *group) noteDigests(now node.Now, from string) {
 	sender := slices.IndexFunc(g.keepers(), func(id city.StationID) bool { return id.Name() == from })
 	g.chainAt, g.asked, g.lacking = now.Mono, max(0, sender), nil
 	g.advertise()
 }
 
-// digestsAreLost reports whether the other members lack the digests that the station has been asking for.
+// digestsAreLost reports whether the station has asked often enough, and every other member has replied that it lacks the missing
+// digests too.
 func (g *group) digestsAreLost() bool {
 	mayHave := func(id city.StationID) bool { return id != g.station.ID && !slices.Contains(g.lacking, id.Name()) }
 	return g.asked >= len(g.keepers())+chainTries && !slices.ContainsFunc(g.row().Members, mayHave)
 }
 
-// recordedChains is the station as a framestore.Chain.
+// recordedChains is the station as a framestore.Chain: it tells the stores which digest each second's frame must have.
 type recordedChains Station
 
 func (r *recordedChains) Sync(done func(node.Now, error)) { r.chains.Sync(done) }

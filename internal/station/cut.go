@@ -20,8 +20,8 @@ import (
 // syncedThrough says by station up to which second its disk has a series.
 type syncedThrough map[string]reading.Second
 
-// onTwoDisks returns up to which second enough have it, or 0.
-// The stations of another machine count as one, since this station may have the only copy that is not on its disk.
+// onTwoDisks returns the newest second up to which two disks have synced a series, or 0. Stations that share another machine
+// count as one disk, since this station's log may be the only copy that is not on that machine.
 func (s *Station) onTwoDisks(synced syncedThrough) reading.Second {
 	type disk struct{ machine, station string }
 	disks := map[disk]reading.Second{}
@@ -38,7 +38,8 @@ func (s *Station) onTwoDisks(synced syncedThrough) reading.Second {
 	return slices.Sorted(maps.Values(disks))[len(disks)-epoch.Copies]
 }
 
-// syncEvery is the time between syncs of the store. Two of them fit in the resend horizon, so that they do not delay a cut.
+// syncEvery is the time between syncs of the stores. At least two syncs fit in the resend horizon, so that waiting for them does
+// not delay a cut.
 func (s *Station) syncEvery() time.Duration {
 	return min(time.Duration(s.view.City.ResendHorizonS)*time.Second/3, 20*time.Second)
 }
@@ -65,6 +66,8 @@ func (s *Station) sync(done func(node.Now, error)) {
 	})
 }
 
+// storesSynced publishes the stores' figures after a periodic sync, and asks the other stations how far their disks have the
+// seconds that are still in this station's logs.
 func (s *Station) storesSynced(now node.Now, err error) {
 	s.syncAt = now.Mono + s.syncEvery()
 	if err != nil {
@@ -92,7 +95,8 @@ func (s *Station) storesSynced(now node.Now, err error) {
 	}
 }
 
-// awaitedOnDisk yields the seconds that must be on two disks before a log is cut, and how far they are known to be.
+// awaitedOnDisk yields, for each seat, the seconds that must be on two disks before its log is cut, and how far each station has
+// said that it has them.
 func (g *group) awaitedOnDisk(yield func(wire.SyncedRequest, syncedThrough) bool) {
 	for _, seat := range g.seats {
 		m := wire.SyncedRequest{Series: g.series(0), From: seat.Oldest(), Through: min(seat.Mark(), seat.newestSeal())}
@@ -105,6 +109,8 @@ func (g *group) awaitedOnDisk(yield func(wire.SyncedRequest, syncedThrough) bool
 	}
 }
 
+// syncedThrough returns up to which of the requested seconds this station has synced, without a gap, the digests, the frames and
+// any arrivals that were asked about.
 func (s *Station) syncedThrough(m *wire.SyncedRequest) reading.Second {
 	through := s.chains.SyncedThrough(m.Group, m.From, m.Through) // Without its digest, a frame could not be copied.
 	if m.Delay != wire.ArrivalsDelay {
@@ -114,6 +120,8 @@ func (s *Station) syncedThrough(m *wire.SyncedRequest) reading.Second {
 	return min(arrivals, s.frames.SyncedThrough(wire.Series{Group: m.Group}, m.From, through))
 }
 
+// noteSynced records how far another station has synced a series. A reply counts for a log only if it covers the log's oldest
+// second.
 func (s *Station) noteSynced(from string, m *wire.SyncedReply) {
 	sender, _ := city.StationNamed(from)
 	if g := s.findGroup(m.Group); g != nil && slices.Contains(g.keepers(), sender) {
@@ -125,6 +133,8 @@ func (s *Station) noteSynced(from string, m *wire.SyncedReply) {
 	}
 }
 
+// cutLogs removes the seconds that may leave the logs. It does nothing while the time is in doubt, since a fast clock would
+// remove seconds that resends may still ask about.
 func (s *Station) cutLogs(now node.Now) {
 	if !s.knowsTime(now) {
 		return
@@ -145,7 +155,7 @@ func (s *Station) cutLogs(now node.Now) {
 	}
 }
 
-// cut gives up the whole periods before a second that two stores have, or that have expired.
+// cut removes from the log the whole periods before the horizon whose frames are on two disks, or have expired.
 func (seat *seat) cut(horizon reading.Second) {
 	e, oldest, last := seat.Epoch(), seat.Oldest(), min(seat.Mark(), seat.newestSeal())
 	through := max(oldest-1, min(last, horizon-1, seat.group.station.onTwoDisks(seat.synced)))

@@ -12,10 +12,14 @@ import (
 	"github.com/gridline/gridline/internal/station/observed"
 )
 
+// This file connects a writer to its tracker's watch on feeders (observed/feeder.go). A feeder that falls silent may have had
+// readings, so frames must name it. A new writer learns whom to watch from the group's last frames.
+
 // A new writer looks at the group's last frames again after recallAgainAfter, by when it has been sent the frames that it lacked.
 const recallAgainAfter = 3 * time.Second
 
-// noteFed tells the group's writers that a router has sent a batch, or counts if that is nil.
+// noteFed tells the group's writers that a router has sent a batch. If b is nil, the router has sent only counts of readings that
+// it turned away.
 func (g *group) noteFed(now node.Now, router string, b packed.Batch) {
 	for _, seat := range g.seats {
 		if seat.writer == nil {
@@ -56,7 +60,8 @@ func (w *writer) recallFeeders() {
 	})
 }
 
-// feedersIn returns a frame's feeders with their shards, which the frame of a group that has only its own does not list.
+// feedersIn returns a frame's feeders, with the shards that each feeds. A group that has only its own shard does not list those
+// in its frames, so they are filled in here.
 func feedersIn(f frame.Frame) frame.Feeders {
 	for _, id := range city.Union(f.Feeders.Silent, f.Feeders.Watched) {
 		if f.Shards == nil {

@@ -30,17 +30,17 @@ type group struct {
 	lastSaved int // the readings in the newest frame that the station has made or been sent
 
 	sealed       map[reading.Second]*sealedSecond // the sealed seconds that are in memory
-	resendsUntil time.Duration                    // resends are expected to ask about sealed seconds until then
+	resendsUntil time.Duration                    // until then a few older seconds stay in memory, since more resends are expected
 	lookups      *lookups.Queue
 	watchers     map[string]time.Duration                // the routers that want to be told of a new writer, and until when
 	offers       map[city.StationID][]ownership.Transfer // by home: the loans that it has last made to this group
 	released     map[release]reading.Second
-	chainAt      time.Duration // when to look for missing digests next
-	asked        int           // how often they have been asked for
+	chainAt      time.Duration // when to look for missing digests next (chains.go)
+	asked        int           // how many times those digests have been asked for
 	lacking      []string      // the stations that have replied without them
 
-	finished  map[uint32]extent // by epoch: how it stood when the station had synced all that it could make of it
-	finishing bool              // some more are being synced
+	finished  map[uint32]extent // by epoch's number: the epoch's extent when the station last finished it (durable.go)
+	finishing bool              // a sync that will finish more epochs is under way
 
 	logCopies
 	proposed    proposed
@@ -58,9 +58,9 @@ type seat struct {
 	writer *writer // nil unless the process is the writer
 
 	chained    reading.Second // the chain has the log's seals up to here
-	framed     reading.Second // the store has their frames, or they cannot be made
+	framed     reading.Second // up to here the store has the frames, or this log cannot give them
 	rebuilding bool
-	synced     syncedThrough // the frames of the log's seconds
+	synced     syncedThrough // how far each station has synced the frames of this log's seconds
 }
 
 func (g *group) row() view.Group { return g.station.view.Groups[g.id] }
@@ -69,7 +69,8 @@ func (g *group) series(delay reading.Second) wire.Series {
 	return wire.Series{Group: g.id, Delay: delay}
 }
 
-// advertise has both stores compare the group's seconds with the members' soon.
+// advertise has the stores of frames and of arrivals compare the group's seconds with the other members' soon, and so repair what
+// is missing.
 func (g *group) advertise() {
 	g.station.frames.Advertise(g.id)
 	g.station.arrivals.Advertise(g.id)
@@ -84,7 +85,7 @@ func (s *Station) epoch(id epoch.ID) *epoch.Epoch {
 	return nil
 }
 
-// salt differs between stations and runs, and cannot be guessed.
+// salt seeds the hash tables of readings. It differs between stations and runs, so a sender cannot choose readings that collide.
 func (s *Station) salt() uint64 { return xxhash.Sum64String(s.view.Cluster.ID) ^ s.Secret }
 
 // followGroups gives the changed rows to the pair's host, and keeps a group for each that concerns this station.
@@ -119,6 +120,7 @@ func (s *Station) addGroup(now node.Now, id city.StationID) *group {
 	return g
 }
 
+// follow makes the group's seats match its epochs' rows. A seat whose epoch is gone stops writing.
 func (g *group) follow(now node.Now, epochs []epoch.Epoch) {
 	before := g.seats
 	g.seats, g.chainAt = nil, 0
@@ -135,7 +137,8 @@ func (g *group) follow(now node.Now, epochs []epoch.Epoch) {
 	}
 }
 
-// followSeats does what follows from changes in the pair's members.
+// followSeats catches up with what the pair has done: it starts and stops writers as roles change, and makes the digests and
+// frames of new seals.
 func (s *Station) followSeats(now node.Now) {
 	for seat := range s.seats {
 		if w := seat.writer; w != nil && !w.follow(now) {
@@ -172,7 +175,7 @@ func (seat *seat) holds(second reading.Second) bool {
 	return seat.First() != 0 && seat.First() <= second && (seat.End() == 0 || second < seat.End())
 }
 
-// writerOf returns nil unless the station writes the epoch that holds a second. The group may be nil.
+// writerOf returns the station's writer of the epoch that holds a second, or nil if it has none. g may be nil.
 func (g *group) writerOf(second reading.Second) *writer {
 	if g != nil {
 		for _, seat := range g.seats {
@@ -184,7 +187,7 @@ func (g *group) writerOf(second reading.Second) *writer {
 	return nil
 }
 
-// newestWriter returns nil unless the station writes one of the group's epochs. The group may be nil.
+// newestWriter returns the station's writer of the group's newest epoch that it writes, or nil if it writes none. g may be nil.
 func (g *group) newestWriter() *writer {
 	if g != nil {
 		for _, seat := range slices.Backward(g.seats) {

@@ -16,6 +16,9 @@ import (
 	"github.com/gridline/gridline/internal/station/router"
 )
 
+// This file is where senders' readings enter the station. It implements ingest.Station by handing readings to the router, and
+// decides how much the routers are to shed.
+
 var shedAll = wire.Shedding{Vehicles: reading.Whole, Delayed: reading.Whole, Old: true}
 
 func (s *Station) newRouter(queue *kept.Store) *router.Router {
@@ -98,7 +101,8 @@ func (s *Station) Schedule() schedule.Schedule {
 	return s.view.City.Schedule
 }
 
-// Writers is for ingest.Server. At the roadside a sender is near its station, and far from the others.
+// Writers returns the table by which a sender can send each reading straight to its group's writer. The table is empty outside a
+// data centre, since at the roadside a sender is near one station and far from the others.
 func (s *Station) Writers() api.Writers {
 	if s.view == nil || !s.view.City.InDataCentre() {
 		return api.Writers{}
@@ -107,7 +111,7 @@ func (s *Station) Writers() api.Writers {
 	return api.Writers{Cluster: s.view.Cluster.ID, BBox: c.Grid.Box.Degrees(), CellM: c.CellM, Stations: control.StationsOf(s.view)}
 }
 
-// isOutOfRoom reports whether the disk's state has the station shed every reading.
+// isOutOfRoom reports whether the station sheds every reading for lack of disk space.
 func (s *Station) isOutOfRoom() bool {
 	return s.frames != nil && (s.frames.Full() || s.toldToShed && s.frames.ShortOfRoom())
 }
@@ -131,8 +135,9 @@ func (s *Station) unsent() int {
 	return bytes
 }
 
-// hasAskedToShed reports whether what another station's router sheds is part of this one's demand. A writer that counted only
-// what still came would find that within its limit, ask for nothing to be shed, and be flooded in the next round.
+// hasAskedToShed reports whether another station's router is shedding readings at this station's request. Those readings then
+// count as demand here. A writer that counted only the readings that still came would find them within its limit, ask for nothing
+// to be shed, and be flooded in the next round.
 func (s *Station) hasAskedToShed(now node.Now, router string) bool {
 	return router != s.name && now.Mono < s.askedToShedUntil && s.admission.Limit() > 0
 }

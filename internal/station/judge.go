@@ -15,42 +15,52 @@ import (
 	"github.com/gridline/gridline/internal/station/repeats"
 )
 
-// The rule for repeats, which package lab/repeatmodel checks. A writer logs a delayed reading only if no copy is saved, or can still be:
+// The rule for repeats, which package lab/repeatmodel checks. A writer logs a delayed reading only if no copy of it is saved, or
+// can still be:
 //
-//  1. The reading's own second is sealed, so no successor can take it as a punctual one.
-//  2. Each second from there to the writer's own open ones is sealed or without an epoch, and the index has it. It has the open ones too.
-//     No earlier writer can add to any of those, whatever its clock says, and any later one will have them all.
-//  3. Each other group that could have it has said the same of its seconds.
+//  1. The reading's own second is sealed, so no later writer can take the reading as a punctual one.
+//  2. Each second from there up to the writer's own open seconds is sealed or has no epoch, and the index covers it. The index
+//     covers the open seconds too. No earlier writer can add to any of those seconds, whatever its clock says, and any later
+//     writer will have them all.
+//  3. Each other group that could have the reading has said that it lacks it, by the same rule (others.go).
 //
-// A repeat is told the age of the copy in the index, once the log is durable, so that every successor has that copy too. A reading is
-// late only once all seconds that could take it are sealed.
+// A repeat is given the age of the copy in the index. That reply waits until the log is durable, so that every later writer has
+// the copy too. A reading is called late only once all the seconds that could take it are sealed.
 //
-// The second rule passes over seconds in doubt that cannot have so old a reading. It also passes over those that were given up, if each
-// answer with the new copy would need the last of them (epoch.GiveUp). Such a reading may have been saved, and so is never called late.
+// The second rule has two exceptions, so that seconds in doubt do not stop a late feed. It passes over seconds in doubt that
+// cannot have so old a reading (see mayLog). And it passes over seconds that were given up, if every answer that would count the
+// new copy also needs the last of those seconds, and so is incomplete anyway (epoch.GiveUp). In that case the reading may have
+// been saved before, so it is never called late.
 
-// A judge gives delayed readings their statuses, during one call of the logic.
+// A judge gives delayed readings their statuses. It caches what it works out, so it must not outlive one call of the station's
+// logic.
 type judge struct {
 	*group
 	now     node.Now
 	writer  *writer        // nil if it only answers questions
-	arrival *ledger.Second // where the writer would log them; nil if that is beyond the mark
-	open    reading.Second // the index has all that the writer's log has from here on
+	arrival *ledger.Second // the second in which the writer would log new readings; nil if that is beyond the mark
+	open    reading.Second // the writer's first open second; the index has all that it has logged from there on
 	// Some of the arrival's shards may have had another home before this second.
 	movedBefore reading.Second
 
-	seconds *[128]ownSecond // by the low bits of the second
-	lacking bool            // the past lacks something that is wanted
+	seconds *[128]ownSecond // a cache of describe's results, by the low bits of the second
+	lacking bool            // some reading needs seconds that the index lacks, so a refill is due
 }
 
-// An ownSecond is what a judge knows about the readings of one second.
+// An ownSecond is what a judge knows about the readings that were taken in one second, whenever they arrived.
 type ownSecond struct {
 	at, late reading.Second
-	status   reading.Status // of them all, if judged is not set
+	status   reading.Status // the status of all those readings, unless judged is set
 	judged   bool
 
-	covered reading.Second   // the index has all that was saved of them up to this second of arrival; before at if it lacks the second itself
-	tried   reading.Second   // likewise, or the station cannot read it
-	givenUp view.SecondRange // from the first such second that covered passes over through the last, or zero
+	// The index has every one of the readings that was saved up to this second of arrival. It is at-1 if the index lacks the
+	// second's own punctual readings.
+	covered reading.Second
+	// tried is like covered, but also passes over the seconds that the station has failed to read. Waiting does not help a
+	// reading that needs those.
+	tried reading.Second
+	// givenUp runs from the first given-up second that covered passes over through the last, or is zero.
+	givenUp view.SecondRange
 	spilled repeats.Version
 	lent    []frame.Transfer
 }
@@ -82,6 +92,8 @@ func (j *judge) second(at reading.Second) *ownSecond {
 	return own
 }
 
+// describe works out what the judge knows about the readings of one second. If the index lacks that second's punctual readings,
+// it asks for them.
 func (j *judge) describe(at reading.Second) ownSecond {
 	p, times := j.past, j.station.schedule
 	late, known := j.lateOf(at)
@@ -114,7 +126,8 @@ func (j *judge) describe(at reading.Second) ownSecond {
 	return own
 }
 
-// passOverDoubt moves a second's coverage beyond the seconds in doubt that need not be looked into.
+// passOverDoubt moves covered and tried beyond the seconds in doubt that the rule for repeats may skip: those that cannot have so
+// old a reading, and those that were given up.
 func (j *judge) passOverDoubt(own *ownSecond) {
 	for {
 		doubt, ok := epoch.DoubtAt(j.row().Epochs, own.covered+1)
@@ -127,13 +140,16 @@ func (j *judge) passOverDoubt(own *ownSecond) {
 	}
 }
 
-// mayLog reports whether the writer may log a reading of some age yet.
+// mayLog reports whether the writer may log a reading of some age yet. Above epoch.FreeAge, either the epoch's row must allow the
+// age, which is its reach, or all three members must have synced a note of the second of arrival. So if the epoch's last seconds
+// are ever in doubt, the coordinators can tell how old their readings may be.
 func (j *judge) mayLog(age reading.Second) bool {
 	seat := j.writer.seat
 	return age <= epoch.FreeAge || age <= seat.Epoch().ReachAt(j.arrival.At) || j.arrival.At <= seat.Noted()
 }
 
-// wantReach has the coordinators told of a new reading's age, and at once if the row does not allow that.
+// wantReach has the next heartbeats report the age of a reading that the writer wants to log, so that the coordinators raise the
+// epoch's reach. If the row does not allow that age yet, a heartbeat is sent at once.
 func (w *writer) wantReach(age, arrival reading.Second) {
 	if age <= epoch.FreeAge || age <= w.reach && arrival < w.reachAt+reachReported/2 {
 		return
@@ -147,7 +163,8 @@ func (w *writer) wantReach(age, arrival reading.Second) {
 // reachReported is for how many seconds a writer reports the age of an old reading.
 const reachReported = 60
 
-// needed returns the last second of arrival that the index must have, to show that the group lacks a reading of a batch.
+// needed returns the last second of arrival that the index must cover before it can show that the group has not saved a reading
+// of a second.
 func (j *judge) needed(q *delayedBatch, own *ownSecond) reading.Second {
 	last := own.at + own.late
 	switch {
@@ -162,10 +179,11 @@ func (j *judge) needed(q *delayedBatch, own *ownSecond) reading.Second {
 // needs is what a batch must wait for.
 type needs struct {
 	past, search bool
-	nothing      bool // not even a commit, since none of its readings is the group's to judge
+	nothing      bool // no reading of the batch is this group's to judge, so the reply need not even wait for a commit
 }
 
-// prepare asks for what a batch lacks, but for a search.
+// prepare finds out what a batch lacks before it can be judged. It notes the seconds that the index must read, and sends any
+// questions to other groups. The caller starts the refill, and any search of the disk.
 func (j *judge) prepare(q *delayedBatch) (n needs) {
 	if j.writer != nil && j.arrival == nil {
 		return needs{past: true}
@@ -197,7 +215,8 @@ func (j *judge) prepare(q *delayedBatch) (n needs) {
 	return n
 }
 
-// cellsFor returns the test of whether the group judges a batch's readings of a place.
+// cellsFor returns a test of whether the group judges the batch's readings in a cell of its block. A writer judges only its home
+// cells, and a question is answered for any cell.
 func (j *judge) cellsFor(q *delayedBatch) func(place uint8) bool {
 	if j.writer == nil {
 		return func(uint8) bool { return true }
@@ -205,7 +224,8 @@ func (j *judge) cellsFor(q *delayedBatch) func(place uint8) bool {
 	return j.arrival.HomeCellsIn(q.Block())
 }
 
-// judge returns the statuses of a batch's readings, which hold once the writer's log is durable. It adds the new ones to the index and to fresh.
+// judge returns the status of each reading of a batch, which is undecided if something is still lacking. The statuses may be sent
+// only once the writer's log is durable. It adds the new readings to the index, and to fresh, which the caller must log.
 func (j *judge) judge(q *delayedBatch, fresh *packed.Filler) []reading.Status {
 	index, isOurs, others := j.past.index, j.cellsFor(q), j.newQuestions(q)
 	statuses := slices.Repeat([]reading.Status{undecided}, q.Len())
@@ -255,7 +275,7 @@ func (j *judge) judge(q *delayedBatch, fresh *packed.Filler) []reading.Status {
 			statuses[i] = reading.Unknown
 		case age != repeats.Absent:
 			statuses[i] = reading.SavedAfter(reading.Second(age))
-		case elsewhere == ownership.NotTaken && own.at+own.late < min(q.from.Through, j.station.schedule.Sealing()): // As its home it may have said so, and the next may have a longer late_s.
+		case elsewhere == ownership.NotTaken && own.at+own.late < min(q.from.Through, j.station.schedule.Sealing()): // This group may have called the reading late while it was the home, and the next home may have a longer late_s.
 			statuses[i] = tooLate
 		case elsewhere == ownership.NotTaken && j.writer == nil && tooLate == reading.Unknown:
 			statuses[i] = ownership.MayBeLost

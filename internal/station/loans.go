@@ -15,25 +15,27 @@ import (
 	"github.com/gridline/gridline/internal/station/ledger"
 )
 
-// The planner's fractions of a hot cell are advice to the cell's home. In each round its writer lends those slots for each
-// further second up to its mark, and tells the borrowers once that is durable. When the plan changes or the home
-// falls silent, the loans run out. Package ledger says why a slot has one owner.
+// This file lends and borrows the slots of hot cells. The plan only advises a cell's home which slots to lend to whom. In each
+// round the home's writer logs those loans in each further second up to its mark, and tells the borrowers once the entries are
+// durable. So when the plan changes or the home falls silent, the loans simply run out. Package ledger says why a slot never has
+// two owners.
 
 const (
-	// loanNotice is how long before a second begins its slots must be lent, for the borrower to hear of that before the routers come.
+	// loanNotice is how long before a second begins its slots must be lent, so that the borrower hears of the loan before the
+	// routers send it readings.
 	loanNotice = 100 * time.Millisecond
-	// maxOffered bounds the loans that are kept of one home.
+	// maxOffered bounds the loans that a borrower keeps from one home.
 	maxOffered = 1 << 14
 )
 
 // lending is a writer's part in loans.
 type lending struct {
-	planned []frame.Transfer     // of the home cells, in order of cell
+	planned []frame.Transfer     // the loans that the plan wants of the writer's home cells, in order of cell
 	offer   []ownership.Transfer // the loans of the open seconds, which are to be sent once the log is durable up to offerAt
 	offerAt uint64
 }
 
-// followPlan lends what the plan has gained, without waiting for a round.
+// followPlan reads the plan's loans of the writer's cells, and logs any new ones without waiting for a round.
 func (w *writer) followPlan(now node.Now) {
 	v := w.station.view
 	w.planned = nil
@@ -86,6 +88,7 @@ func (w *writer) lent(loans []ownership.Transfer, wanted func(grid.Cell) bool) [
 	return loans
 }
 
+// appendLent appends one second's loans of the wanted cells, and extends those in the list that the second continues.
 func appendLent(loans []ownership.Transfer, second *ledger.Second, wanted func(grid.Cell) bool) []ownership.Transfer {
 	for _, loan := range second.Lent() {
 		continues := func(t ownership.Transfer) bool {
@@ -125,7 +128,8 @@ func (w *writer) offerLoans(now node.Now) {
 	}
 }
 
-// receiveLoans keeps a home's offer. Every member does, so that a new writer need not wait for the next.
+// receiveLoans keeps the loans that a home has made to one of this station's groups, if the sender is a station of that home and
+// the cells are the home's to lend. Every member keeps them, so that a new writer need not wait for the next offer.
 func (s *Station) receiveLoans(now node.Now, from string, m *wire.Loans) {
 	c, g := s.view.City, s.findGroup(m.To)
 	foreign := func(t ownership.Transfer) bool {
@@ -139,7 +143,8 @@ func (s *Station) receiveLoans(now node.Now, from string, m *wire.Loans) {
 		return
 	}
 	g.offers[m.Home] = m.Loans
-	// A renewal is far ahead, and waits for the round. But readings for a new loan are about to come.
+	// A loan that only renews an earlier one is for a second far ahead, and is logged in the next round. But the readings of a
+	// new loan are about to come, so it is logged at once.
 	for _, t := range m.Loans {
 		if w := g.writerOf(t.From); w != nil && t.From > w.closed && w.second(t.From) != nil && w.second(t.From).Owned(t.Cell)&t.Slots != t.Slots {
 			w.lendAndTake(now)
@@ -147,8 +152,9 @@ func (s *Station) receiveLoans(now node.Now, from string, m *wire.Loans) {
 	}
 }
 
-// loansOf returns what a router needs to know of some cells in which a second has refused its readings. Their loans in that
-// second are final. The later ones are a guess: those that the plan still wants are expected to be renewed.
+// loansOf returns the loans of some cells whose readings the group has just refused as not its own, so that the router can send
+// them to the right group. The loans of that second are final. The later ones are a guess: a loan that the plan still wants is
+// reported without an end, since it will probably be renewed.
 func (g *group) loansOf(second *ledger.Second, cells []grid.Cell) []ownership.Transfer {
 	if len(cells) == 0 {
 		return nil

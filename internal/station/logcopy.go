@@ -31,9 +31,9 @@ type logCopies struct {
 
 // A logCopy is how far one epoch has got, from its newest period to its oldest.
 type logCopy struct {
-	of      extent           // the work begins again if that changes
-	last    reading.Second   // the newest that is still to be done
-	members []city.StationID // the others that have not been passed over
+	of      extent           // the epoch's extent when the work began; it begins again if that changes
+	last    reading.Second   // the newest second that is still to be done
+	members []city.StationID // the other members, except those that were passed over for not replying
 	short   bool             // a second was left on too few disks, and a member that was passed over may have it
 	periodCopy
 }
@@ -43,13 +43,13 @@ type logCopy struct {
 type periodCopy struct {
 	checked bool                                // the station has read its own disk
 	missing map[reading.Second]epoch.Hash       // the seconds that its own disk lacks, with their digests
-	held    map[city.StationID][]reading.Second // what the members that have replied have
+	held    map[city.StationID][]reading.Second // by member that has replied: the period's seconds that it holds
 
-	replies []*wire.LogReply // for its first seconds
+	replies []*wire.LogReply // the entries that asked has sent so far, one reply for each second from the period's first
 	asked   city.StationID
-	askedAt time.Duration // the first time; 0 if no reply is awaited
+	askedAt time.Duration // when asked was first asked; 0 if no reply is awaited
 	retryAt time.Duration
-	busy    bool // with the disk
+	busy    bool // a read or a write of the disk is under way
 }
 
 // unfinishedCopies yields the epochs at rest that named an earlier process, and that the station has yet to go through.
@@ -95,7 +95,7 @@ func newLogCopy(e *epoch.Epoch, of extent, self city.StationID) *logCopy {
 	return c
 }
 
-// logsRestored returns nil unless the station is checking or copying a log.
+// logsRestored returns an error while the station is still checking or copying one of the group's logs, and otherwise nil.
 func (g *group) logsRestored(now node.Now) error {
 	for e := range g.unfinishedCopies(now) {
 		return fmt.Errorf("group %d: copying the log of epoch %d, as far as only one other member has it", g.id, e.Number)
@@ -103,7 +103,7 @@ func (g *group) logsRestored(now node.Now) error {
 	return nil
 }
 
-// copyLogs is called in each round.
+// copyLogs is a round's work on the copies. It passes over a member that has not replied in time, and repeats requests.
 func (g *group) copyLogs(now node.Now) {
 	for e, c := range g.unfinishedCopies(now) {
 		if c.askedAt != 0 && now.Mono-c.askedAt > copyPatience {
@@ -117,7 +117,9 @@ func (g *group) copyLogs(now node.Now) {
 	}
 }
 
-// copyNext takes steps until it has to wait.
+// copyNext works on an epoch's current period until it has to wait for the disk or a reply. It reads its own disk, asks the
+// members which of the missing seconds they hold, fetches the entries from one of them, and saves those. Then it goes on to the
+// period before.
 func (g *group) copyNext(now node.Now, e *epoch.Epoch, c *logCopy) {
 	for s := g.station; !c.busy && g.copies[e.ID] == c && s.knowsTime(now); {
 		first, oldest := g.periodIn(e, c.last), max(e.First, s.horizon(now))
@@ -159,7 +161,8 @@ func (g *group) askMember(now node.Now, c *logCopy, id city.StationID, m wire.Me
 	g.station.Env.Send(id.Name(), m)
 }
 
-// passedOverAMember reports whether a station that has not replied still has a seat. Any other may be gone for good.
+// passedOverAMember reports whether a station that has not replied is still a member of the group, so that the copy must be tried
+// again. A station that has left may be gone for good, and is not waited for.
 func (g *group) passedOverAMember(e *epoch.Epoch, c *logCopy) bool {
 	return slices.ContainsFunc(g.row().Members, func(id city.StationID) bool {
 		return id != g.station.ID && e.Seat(id) >= 0 && !slices.Contains(c.members, id)
@@ -185,7 +188,8 @@ func (c *logCopy) source() (id city.StationID, through reading.Second) {
 	return id, through
 }
 
-// checkOwnDisk finds the period's missing seconds from one on. It does nothing while their digests are being fetched.
+// checkOwnDisk finds which of the period's seconds, from a given one on, the station's own disk lacks. It does nothing while
+// their digests are being fetched.
 func (g *group) checkOwnDisk(e *epoch.Epoch, c *logCopy, from reading.Second) {
 	missing := map[reading.Second]epoch.Hash{}
 	for at := from; at <= c.last; at++ {
@@ -206,13 +210,15 @@ func (g *group) checkOwnDisk(e *epoch.Epoch, c *logCopy, from reading.Second) {
 	})
 }
 
-// keepCopy saves each missing second in a member's replies that leads to its digest, and that the member vouches for.
+// keepCopy saves the missing seconds that one member has sent. A second is saved only if its entries lead to its digest, and the
+// member vouches for them (pair.Member.Vouches).
 func (g *group) keepCopy(e *epoch.Epoch, c *logCopy, first reading.Second) {
 	replies, missing, group := c.replies, maps.Clone(c.missing), g.ledger.In(e)
 	coded := group.NewReader(func(at reading.Second) [][]byte { return replies[at-first].Entries })
 	c.busy, c.replies, c.askedAt = true, nil, 0
 	var keepFrom func(reading.Second)
-	keepFrom = func(at reading.Second) { // One second at a time, since they are far larger without their period.
+	// One second at a time, since entries are far larger once they no longer share their period's dictionary.
+	keepFrom = func(at reading.Second) {
 		var entries [][]byte
 		isTrue := false
 		next := func(now node.Now, err error) {
@@ -242,7 +248,8 @@ func (g *group) keepCopy(e *epoch.Epoch, c *logCopy, first reading.Second) {
 	keepFrom(slices.Min(slices.Collect(maps.Keys(missing))))
 }
 
-// standaloneIfTrue returns entries of a second that need no other's, and whether they lead to its digest.
+// standaloneIfTrue returns a second's entries in a form that can be decoded without the rest of its period, and reports whether
+// they lead to the given digest.
 func standaloneIfTrue(group *ledger.Group, coded *ledger.Reader, at reading.Second, digest epoch.Hash) ([][]byte, bool) {
 	entries, err := coded.Standalone(at)
 	if err != nil {
@@ -252,7 +259,7 @@ func standaloneIfTrue(group *ledger.Group, coded *ledger.Reader, at reading.Seco
 	return entries, err == nil && second.Digest() == digest
 }
 
-// awaitingCopy returns the copy of an epoch if it awaits a reply from a station, or nil.
+// awaitingCopy returns an epoch's group and logCopy if the copy awaits a reply from the named station, and otherwise nil.
 func (s *Station) awaitingCopy(id epoch.ID, from string) (*group, *logCopy) {
 	if g := s.findGroup(id.Group); g != nil && s.epoch(id) != nil {
 		if c := g.copies[id]; c != nil && c.askedAt != 0 && c.asked.Name() == from {

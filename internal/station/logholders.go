@@ -22,7 +22,7 @@ type heldAsker struct {
 	name  string
 }
 
-// periodIn returns an epoch's first second in the period of another.
+// periodIn returns the first second of the period that contains at, or the epoch's first second if that is later.
 func (g *group) periodIn(e *epoch.Epoch, at reading.Second) reading.Second {
 	first, _ := g.ledger.Period(at)
 	return max(first, e.First)
@@ -30,8 +30,9 @@ func (g *group) periodIn(e *epoch.Epoch, at reading.Second) reading.Second {
 
 func (g *group) hasCopied(at reading.Second) bool { return g.station.copied.Has(g.id, at) }
 
-// findHeld tells done, from a later call of the logic, which of some seconds of one period the station holds.
-// A log may have a part of a second. Reading it back costs as much as saving it did, so that is left out where the period is known to be whole.
+// findHeld finds which of some seconds of one period the station holds, and gives them to done in a later call of the logic. A
+// log may have only a part of a second, which only replaying it can show. That costs as much as saving it did, so it is skipped
+// where the log is known to be whole.
 func (g *group) findHeld(e *epoch.Epoch, from, through reading.Second, done func(node.Now, []reading.Second)) {
 	var held, logged []reading.Second
 	for at := from; at <= through; at++ {
@@ -53,7 +54,8 @@ func (g *group) findHeld(e *epoch.Epoch, from, through reading.Second, done func
 	})
 }
 
-// sharedWith returns the group of an epoch that has a second, if a station is one of its members and can be sent more. Logs name vehicles.
+// sharedWith returns the group and the epoch that a request is about, or nil if the request must be ignored. Logs name vehicles,
+// so only a member of that epoch is answered, only for the epoch's own seconds, and only while little is queued for it.
 func (s *Station) sharedWith(name string, m wire.LogRequest) (*group, *epoch.Epoch) {
 	id, isStation := city.StationNamed(name)
 	e := s.epoch(m.Epoch)
@@ -63,7 +65,8 @@ func (s *Station) sharedWith(name string, m wire.LogRequest) (*group, *epoch.Epo
 	return s.findGroup(e.Group), e
 }
 
-// sendHeld waits until the station has finished the epoch, since it needs the digests to tell.
+// sendHeld tells another member which seconds of a period this station holds. It ignores the request until the station has
+// finished the epoch, since it needs the digests to tell. The member asks again.
 func (s *Station) sendHeld(to string, m *wire.HeldRequest) {
 	g, e := s.sharedWith(to, wire.LogRequest(*m))
 	asker := heldAsker{m.Epoch, to}
@@ -120,7 +123,8 @@ func (g *group) loadCopy(at reading.Second, done func(node.Now, [][]byte)) {
 	})
 }
 
-// loadWith remembers the second that replay makes of some entries in the background, or that it has made none.
+// loadWith runs replay in the background, and keeps the resulting second in memory for lookups. If replay returns nil, it
+// remembers that the second cannot be looked up here.
 func (g *group) loadWith(at reading.Second, entries [][]byte, done func(node.Now, [][]byte), replay func() *ledger.Second) {
 	var second *ledger.Second
 	g.station.Env.Background(func() { second = replay() }, func(now node.Now) {

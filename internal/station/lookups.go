@@ -15,11 +15,12 @@ import (
 	"github.com/gridline/gridline/internal/station/lookups"
 )
 
-// A reading that comes after its second's seal was either saved before, or is late. A log that leads to the seal's digest can tell
-// which (ledger/term.go).
+// Without a late_s, a reading that comes after its second's seal was either saved before, or is late. This file tells which, by
+// looking the reading up in the second's entries. Any log that leads to the seal's digest gives the same answer (ledger/term.go).
 //
-// Few readings come so late, so a second soon leaves memory. Senders that have asked about old seconds go on doing so.
-// Seconds therefore stay until they are older than any that was lately asked about, and a stream of resends has the log read only at its start.
+// Few readings come so late, so a sealed second soon leaves memory, and has to be read back from the log. But a sender that has
+// asked about old seconds usually goes on doing so. Seconds therefore stay until they are older than any that was lately asked
+// about, and a stream of resends has the log read only at its start.
 
 const (
 	// Sealed seconds stay in memory until they are askedAgainWithin seconds older than when they were asked
@@ -43,7 +44,7 @@ func (g *group) remember(now node.Now, second *ledger.Second) {
 	g.sealed[second.At] = &sealedSecond{Second: second, keptAt: now.Mono}
 }
 
-// logOf returns the seat whose log has a sealed second, or nil.
+// logOf returns a seat whose log may have all the entries of a sealed second, or nil.
 func (g *group) logOf(second reading.Second) *seat {
 	for _, seat := range g.seats {
 		if seat.Vouches(second) && seat.mayHave(second) {
@@ -60,17 +61,20 @@ func (g *group) canLookUp(second reading.Second) bool {
 	return g.isOnlyInLog(second)
 }
 
+// isOnlyInLog reports whether a sealed second is not in memory, but may be loaded from a log, a copied second or a third copy.
 func (g *group) isOnlyInLog(second reading.Second) bool {
 	return g.sealed[second] == nil && (g.hasCopied(second) || g.logOf(second) != nil || g.hasThirdCopy(second))
 }
 
-// readsAtOnce reports whether a second was just sealed, or is a copy, which is read without the rest of its period.
+// readsAtOnce reports whether a second is loaded without the random wait that spreads stations' reads. That is so if it was just
+// sealed, or is a copied second, which is read without the rest of its period.
 func (g *group) readsAtOnce(now node.Now, second reading.Second) bool {
 	s := g.station
 	return g.hasCopied(second) || second >= s.schedule.Sealable(s.schedule.Clock(now))-lookups.OlderInMemory
 }
 
-// lookUp answers a batch of a closed second, or reports false if that has yet to be sealed or read.
+// lookUp replies to a batch of a closed second, or passes it to another station. It reports false if the batch must wait, since
+// the second has yet to be sealed, or to be read from the log.
 func (g *group) lookUp(now node.Now, from acks.Origin, b packed.Batch) bool {
 	s, at := g.station, b.Second()
 	kept := g.sealed[at]
@@ -84,7 +88,7 @@ func (g *group) lookUp(now node.Now, from acks.Origin, b packed.Batch) bool {
 		s.replies.Statuses(from, statuses, g.loansOf(kept.Second, b.CellsWith(&s.view.City.Grid, statuses, ownership.NotOwner)))
 	case g.isOnlyInLog(at) || w != nil && at > w.finished:
 		return false
-	case g.newestWriter() == nil && kept == nil: // It has stopped writing, and the next writer may still save the batch.
+	case g.newestWriter() == nil && kept == nil: // The station has stopped writing, and the next writer may still save the batch.
 		s.replies.Return(from)
 	case kept != nil: // The log has turned out to lack some of the second, and another may have it all.
 		s.passOn(now, &wire.Lookup{Router: from.Router, Batch: wire.ForwardedBatch{ID: from.ID, Group: g.id, Batch: b}, Untried: g.holders(now, at)})
@@ -94,7 +98,8 @@ func (g *group) lookUp(now node.Now, from acks.Origin, b packed.Batch) bool {
 	return true
 }
 
-// load reads a second back from the log, with the others of its period.
+// load brings a sealed second into memory, from a copied second, the log or a third copy. From the log it also takes the other
+// seconds of the period, which have to be decoded anyway.
 func (g *group) load(at reading.Second, done func(node.Now, [][]byte)) {
 	if g.hasCopied(at) {
 		g.loadCopy(at, done)

@@ -16,12 +16,13 @@ const (
 	batchNap = rounds.ForwardMargin + 15*time.Millisecond
 	// ackNap covers the neighbours' commits, which are a few milliseconds apart. It ends with the last of the commits, whose ack senders wait for.
 	ackNap = 30 * time.Millisecond
-	// With more readings a second than this, wake-ups cost little beside them, and a round's batches might not fit in the sockets.
+	// A writer with more readings a second than this does not nap. Wake-ups cost little beside its readings, and a round's
+	// batches might not fit in the sockets.
 	mostForNaps = 100_000
 )
 
 type naps struct {
-	wanted time.Duration // since the last Advance
+	wanted time.Duration // the length of nap that has been asked for since the last Advance
 	until  time.Duration
 
 	roundsAt [4]time.Duration // when the last rounds began
@@ -48,7 +49,7 @@ func (s *Station) alignHeartbeat(now node.Now) {
 	began[0] = now.Mono
 }
 
-// nap is called at the end of each Advance.
+// nap starts the nap that was asked for, or shortens or ends the present one. It is called at the end of each Advance.
 func (s *Station) nap(now node.Now) {
 	n := &s.naps
 	until := n.until
@@ -66,8 +67,9 @@ func (s *Station) nap(now node.Now) {
 	n.until = until
 }
 
-// mustStayAwake reports whether a writer has too many readings, or a seal that is overdue and so may be waiting for a batch.
-// During a hand-over it may get batches for the other writer, which must have them in the same round.
+// mustStayAwake reports whether the station must not nap. A writer stays awake if it has very many readings, or if its seal is
+// overdue and so may be waiting for a batch. It also does during a hand-over, when it may get batches that the other writer must
+// have in the same round.
 func (s *Station) mustStayAwake(now node.Now) bool {
 	if len(s.groups) == 0 { // It gets few messages, and the end of a nap would be one more wake-up.
 		return true

@@ -11,10 +11,13 @@ import (
 	"github.com/gridline/gridline/internal/station/observed"
 )
 
-// A writer logs its tracker's notes in the seconds that they are about, so that a frame which is made again says the same.
-// It also logs that it has attended a second. One that lacks that entry is unobserved: the epoch was closed before a writer had seen it through.
+// This file logs what a writer knows of the traffic that its frames do not show (package observed). The writer logs its tracker's
+// notes in the seconds that they are about, so that a frame which is rebuilt from the log says the same. It then logs that it has
+// attended the second, which means that the notes are complete. A second that lacks that entry is unobserved: the epoch was
+// closed before a writer had seen it through.
 //
-// A reading may be stamped beyond the mark. A note about such a second is carried in the mark's second meanwhile, where the next writer finds it.
+// A reading may be stamped with a second beyond the mark, which cannot have entries yet. A note about such a second is meanwhile
+// carried, that is logged, in the mark's second, where the next writer finds it.
 
 // A pair is not working if a seal is this many milliseconds overdue.
 const sealOverdueMS = 500
@@ -24,10 +27,11 @@ type observing struct {
 	tracker *observed.Tracker
 	notes   []heldNote
 
-	recallAt time.Duration // of the feeders, or 0
+	recallAt time.Duration // when to look for feeders in the group's last frames again, or 0
 }
 
-// A heldNote has been taken from the tracker, and is not yet in its own seconds.
+// A heldNote has been taken from the tracker, and is not yet logged in the seconds that it is about. It is carried once it has
+// been logged in an earlier second.
 type heldNote struct {
 	observed.Note
 	carried bool
@@ -49,7 +53,8 @@ func (w *writer) startObserving(now node.Now) {
 	}
 }
 
-// takeUpNotes keeps the notes that an earlier writer has carried. That writer may have logged them too, which errs on the safe side.
+// takeUpNotes keeps the notes that an earlier writer has carried. That writer may also have logged them in their own seconds.
+// They then count twice, which can only understate how much was observed.
 func (w *writer) takeUpNotes(carried observed.Notes) {
 	for _, n := range carried {
 		n.Through = min(n.Through, w.seat.Mark()+observed.MaxAhead)
@@ -96,7 +101,8 @@ func (s *Station) noteCounts(now node.Now, router string, counts wire.Counts) {
 	}
 }
 
-// secondForRefusals returns the first second, from theirs on, that can still have a writer. Their router's clock may be wrong.
+// secondForRefusals returns the second in which a router's count of refused readings is logged. That is the router's own second,
+// moved if need be to one that can still have a writer, since the router's clock may be wrong.
 func (g *group) secondForRefusals(now node.Now, second reading.Second) reading.Second {
 	schedule := g.station.schedule
 	second = max(min(second, schedule.Second(now)), schedule.Sealable(schedule.Clock(now))+1)
@@ -108,7 +114,7 @@ func (g *group) secondForRefusals(now node.Now, second reading.Second) reading.S
 	return second
 }
 
-// takeCounts reports whether the station writes the second of a count, and has taken it.
+// takeCounts gives a router's count to the writer of its second. It reports false if this station is not that writer.
 func (s *Station) takeCounts(now node.Now, router string, counts wire.Counts) (taken bool) {
 	for _, count := range counts.ShedCounts {
 		if w := s.findGroup(count.Group).writerOf(count.Second); w != nil {
@@ -145,7 +151,8 @@ func (s *Station) takeCounts(now node.Now, router string, counts wire.Counts) (t
 	return taken
 }
 
-// passOnNotes gives the next writer the refusals that one which has stopped could not log, and what it knew of seconds beyond its mark.
+// passOnNotes is called when a writer has stopped. It sends the next writer the refusals and lots that this one could not log,
+// and, if the epoch is over, its notes about the seconds after the epoch's end.
 func (w *writer) passOnNotes(now node.Now) {
 	var counts wire.Counts
 	notes := w.tracker.TakeAll()
@@ -186,7 +193,8 @@ func (w *writer) observeRound(now node.Now) {
 	w.observe(now, through)
 }
 
-// observe logs all that is known of the seconds up to through, and attends them. It reports false if the log has too little room.
+// observe logs all that is known of the seconds up to through, and attends them. It reports false if the log has too little room,
+// and the seconds must then not be sealed.
 func (w *writer) observe(now node.Now, through reading.Second) bool {
 	sealed := w.seat.Closed()
 	progress := observed.Progress{First: w.seat.First(), Sealed: sealed, Closed: sealed, Announced: max(w.speculated, w.closed)}

@@ -68,8 +68,11 @@ type ladderStores struct {
 	station *Station
 }
 
+// AddLater stores a frame that the ladder's Maker has made for one of 0.9.0's later graces.
 func (l ladderStores) AddLater(now node.Now, laterFrame []byte) { l.Add(now, laterFrame) }
 
+// ReadSeconds decodes what the stores have of some of a group's seconds, and gives that to use in the background. It calls then
+// afterwards, from the station's logic.
 func (l ladderStores) ReadSeconds(id city.StationID, from, through reading.Second, use func(map[reading.Second]ladder.Second), then func(node.Now)) {
 	s, group := l.station, ledger.NewGroup(l.station.view.City, id, l.station.salt())
 	first, _ := group.Period(from)
@@ -105,13 +108,14 @@ func (l ladderStores) ReadSeconds(id city.StationID, from, through reading.Secon
 	})
 }
 
-// lookUpInherited answers a batch from an earlier release's logs, or reports false if this station's copies cannot answer it.
+// lookUpInherited answers a batch from the Raft logs of a release before 0.8.0. It reports false if this station's copies of
+// those logs cannot answer it.
 func (g *group) lookUpInherited(now node.Now, from acks.Origin, b packed.Batch) bool {
 	s := g.station
 	switch statuses, loans := s.old.Lookup(g.id, b); {
 	case statuses == nil:
 		return false
-	case b.Second() > s.schedule.Sealable(s.schedule.Clock(now)): // Its sender is not late yet.
+	case b.Second() > s.schedule.Sealable(s.schedule.Clock(now)): // The second's grace is not over, so its sender must not be told that it is late.
 		s.replies.Unknown(from)
 	default:
 		s.replies.Statuses(from, statuses, loans)

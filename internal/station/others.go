@@ -29,7 +29,7 @@ type asking struct {
 type other struct {
 	group   city.GroupID
 	through reading.Second
-	since   reading.Second // it was not the last home before this second
+	since   reading.Second // the shard's move away from that group was not before this second
 }
 
 // questions collects what to ask other groups about one batch.
@@ -48,7 +48,8 @@ type question struct {
 
 func (j *judge) newQuestions(q *delayedBatch) questions { return questions{judge: j, batch: q} }
 
-// lastMove returns the first second in which the group is known to have been the home of all the shards that it has in a second.
+// lastMove returns the second from which the group is known to have been the only home of all the shards that it has in the given
+// second. It is 0 if none of them has come from another group.
 func (g *group) lastMove(in *ledger.Second) (end reading.Second) {
 	for _, shard := range in.Shards() {
 		for _, m := range g.station.view.Homes[shard].Moves {
@@ -60,12 +61,12 @@ func (g *group) lastMove(in *ledger.Second) (end reading.Second) {
 	return end
 }
 
-// mayNeed reports false if no other group can have a reading of a second.
+// mayNeed reports whether another group may have saved a reading of a second, through a loan or as an earlier home.
 func (qs *questions) mayNeed(own *ownSecond) bool {
 	return own.at < qs.movedBefore || len(own.lent) > 0
 }
 
-// othersWith returns the groups that may have a reading. They are valid until the next call.
+// othersWith returns the other groups that may have saved a reading. The slice is valid until the next call.
 func (qs *questions) othersWith(r packed.Record, own *ownSecond) []other {
 	v, others := qs.station.view, qs.scratch[:0]
 	cell := r.Cell(&v.City.Grid, qs.batch.Block())
@@ -87,7 +88,7 @@ func (qs *questions) othersWith(r packed.Record, own *ownSecond) []other {
 	return others
 }
 
-// add has the others asked about a batch's i'th reading, unless they have been.
+// add puts a batch's i'th reading in the question for each group that may have it, unless they have all answered already.
 func (qs *questions) add(i int, r packed.Record, own *ownSecond) {
 	if q := qs.batch; q.elsewhere != nil && q.elsewhere[i] != undecided {
 		return
@@ -104,6 +105,7 @@ func (qs *questions) add(i int, r packed.Record, own *ownSecond) {
 	}
 }
 
+// send asks the other groups. The batch is busy until all have answered, and then gets their combined answers.
 func (qs *questions) send() {
 	if len(qs.byOther) == 0 {
 		return
@@ -134,7 +136,8 @@ func (qs *questions) send() {
 	}
 }
 
-// weightier returns which of two groups' answers about one reading holds. The first may be undecided.
+// weightier combines two groups' answers about one reading, and returns the one that decides. Saved outweighs all others, and
+// "not taken" none. a may be undecided.
 func weightier(a, b reading.Status) reading.Status {
 	order := []reading.Status{ownership.NotTaken, ownership.MayBeLost, reading.Expired, reading.Late, reading.Unknown, reading.Saved}
 	if !slices.Contains(order, b.Plain()) {
@@ -154,7 +157,7 @@ func (qs *questions) answer(i int, r packed.Record, own *ownSecond) reading.Stat
 		return ownership.NotTaken
 	case q.elsewhere == nil:
 		return undecided
-	case slices.ContainsFunc(others, func(o other) bool { return o.since > q.askedFor }): // The shard has been away since.
+	case slices.ContainsFunc(others, func(o other) bool { return o.since > q.askedFor }): // The shard has been with another group since the question was asked, so the answer is out of date.
 		return reading.Unknown
 	}
 	return q.elsewhere[i]

@@ -15,14 +15,15 @@ import (
 	"github.com/gridline/gridline/internal/station/repeats"
 )
 
-// A station that writes a group with a late_s has its past: an index of the readings that the group has saved, and which seconds that covers.
-// The writers put in each delayed reading as they log it. All the rest is read from the arrivals, when a delayed reading needs it (refill.go).
-// So a group whose readings are all punctual has an empty index.
+// A station that writes a group with a late_s keeps the group's past: an index of the readings that the group has saved, and the
+// set of seconds which that index covers. The writer adds each delayed reading as it logs it. Everything else is read from the
+// arrivals only when a delayed reading needs it (refill.go). So a group whose readings are all punctual has an empty index.
 
 const (
 	// MostIndexMemory is the default for the indexes of all a station's groups. It holds two minutes of 170,000 readings a second.
 	MostIndexMemory = 512 << 20
-	// Up to this horizon, an index that fits its memory writes nothing. With a longer one it keeps only the seconds that most readings are of.
+	// With a resend horizon of up to shortHorizon seconds, an index that fits in its memory writes nothing to disk. With a longer
+	// one it keeps in memory only the recent seconds, which most readings are of.
 	shortHorizon = 200
 	// An index may exceed its budget by this much, so that even the least budget takes a batch.
 	leastMemory = 1 << 20
@@ -31,12 +32,13 @@ const (
 	reachMargin, reachLasts = 4, time.Minute
 )
 
-// A past is what a station knows of the seconds of a group that are over.
+// A past is the index by which a group's writer tells repeats, and what that index covers.
 type past struct {
 	index *repeats.Index
-	// The index has the delayed readings that arrived in some sealed seconds, and the punctual ones of some. It also has the delayed readings of the writers' open seconds.
+	// delayed is the sealed seconds of arrival whose delayed readings the index has, and punctual the seconds whose own readings
+	// it has. The index also has the delayed readings of the writers' open seconds.
 	delayed, punctual coverage
-	lent              map[reading.Second][]frame.Transfer // of the seconds that delayed has
+	lent              map[reading.Second][]frame.Transfer // the loans that the group made in each second that delayed covers
 
 	reach, lastReach reading.Second // the greatest age that was asked about since reachAt, and in the time before
 	reachAt          time.Duration
@@ -45,7 +47,7 @@ type past struct {
 	refilling
 }
 
-// A coverage is the seconds of which an index has something.
+// A coverage is a set of seconds for which the index has all the readings of one kind.
 type coverage struct {
 	has   repeats.Seconds
 	tried repeats.Seconds // the seconds in has, and the seconds that the station has lately failed to read
@@ -56,7 +58,9 @@ func (c *coverage) add(at reading.Second) {
 	c.tried.Add(at)
 }
 
-// restartPast begins the group's index of past readings anew, from the writers' open seconds. There is no index unless a writer has a late_s.
+// restartPast throws the group's index away, and begins a new one from the writers' open seconds. It is needed whenever the index
+// may have a reading that the log lacks, since that reading would be called saved. There is no index unless a writer has a
+// late_s.
 func (g *group) restartPast() {
 	if g.past != nil {
 		g.past.index.Close()
@@ -88,7 +92,8 @@ func (w *writer) indexOpenSeconds() {
 	}
 }
 
-// hasOpenDelayed reports whether the index has readings from the writer that no successor may have.
+// hasOpenDelayed reports whether the writer has logged delayed readings in seconds that are not sealed. The next writer may lack
+// those, so the index must not keep them when this writer stops.
 func (w *writer) hasOpenDelayed() bool {
 	for _, second := range w.open {
 		if second != nil && second.Delayed().Len() > 0 {
@@ -98,7 +103,8 @@ func (w *writer) hasOpenDelayed() bool {
 	return false
 }
 
-// addSealed takes in a second that one of the station's writers has just sealed.
+// addSealed extends the coverage by a second that one of the station's writers has just sealed. The index already has its delayed
+// readings.
 func (p *past) addSealed(second *ledger.Second) {
 	p.noteArrived(second.At, second.Lent())
 	if second.Len() == 0 {
@@ -106,6 +112,8 @@ func (p *past) addSealed(second *ledger.Second) {
 	}
 }
 
+// noteArrived records that the index has the delayed readings that arrived in a second, and keeps that second's loans.
+// Neighbouring seconds with the same loans share one slice.
 func (p *past) noteArrived(at reading.Second, lent []frame.Transfer) {
 	p.delayed.add(at)
 	if len(lent) == 0 {
@@ -147,10 +155,13 @@ func (g *group) indexBudget() int {
 // indexHasRoom reports whether the index is within its budget. Otherwise a refill waits for the disk to take some of it.
 func (g *group) indexHasRoom() bool { return g.past.index.Bytes() <= g.indexBudget()+leastMemory }
 
-// indexIsFull reports whether new readings must wait too. A refill alone never fills it so far.
+// indexIsFull reports whether the index is so far over its budget that new readings must wait too. A refill stops sooner, so it
+// never causes that.
 func (g *group) indexIsFull() bool { return g.past.index.Bytes() > g.indexBudget()*5/4+4*leastMemory }
 
-// tendPast is a round's work on the past. It follows the round's commit, so that few searches of the disk are outdated by it.
+// tendPast is a round's upkeep of the index: it forgets expired seconds, keeps the punctual readings only as far back as delayed
+// ones reach, moves tables to the disk, and retries failed reads. It comes after the round's commit, because moving tables
+// outdates the searches of waiting batches.
 func (g *group) tendPast(now node.Now) {
 	s, p := g.station, g.past
 	times, newest := s.view.City.Schedule, min(g.newestOver(), s.schedule.Sealing())
@@ -190,7 +201,7 @@ func (p *past) dropPunctual(before reading.Second) {
 
 // forget drops the seconds before one.
 func (p *past) forget(before reading.Second) {
-	if before < p.index.Oldest()+5 { // It takes time for each second that is left.
+	if before < p.index.Oldest()+5 { // Forgetting walks all the seconds that are left, so it is done for several at a time.
 		return
 	}
 	p.index.Forget(before)

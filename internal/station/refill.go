@@ -16,11 +16,12 @@ import (
 	"github.com/gridline/gridline/internal/station/repeats"
 )
 
-// A past gets what it lacks from the store of arrivals, a period at a time and newest first, since most delayed readings are recent.
-// A period is decoded in the background, and put in the index in small steps between the seals.
+// This file refills the index of repeats from the store of arrivals, a period at a time and newest first, since most delayed
+// readings are recent. A period is decoded in the background, and put in the index in small steps between the seals.
 //
-// An hour of a hub's arrivals takes minutes. A refill that has not ended after hurriedFor therefore rests half of the time, or the station would
-// shed readings for it. And no batch waits for it any longer: nearly all have some old reading, which is unknown meanwhile.
+// An hour of a hub's arrivals takes minutes to read. A refill that has not ended after hurriedFor therefore rests half of the
+// time, or the station would have to shed readings to make room for it. From then on batches no longer wait for the refill, since
+// nearly every batch has some old reading. Such readings are unknown meanwhile.
 
 const hurriedFor = 2 * delayedPatience
 
@@ -29,14 +30,14 @@ const indexedAtOnce = 1 << 15
 
 // refilling is the state of refilling a group's index of past readings from its arrivals.
 type refilling struct {
-	wantedFrom     reading.Second // the delayed readings that arrived from here on
+	wantedFrom     reading.Second // the index needs the delayed readings that arrived from this second on
 	wantedPunctual repeats.Seconds
 
 	reading   bool
 	unindexed []readSecond
 
-	began, periodBegan time.Duration // 0 unless a refill is under way
-	restsUntil         time.Duration // or 0
+	began, periodBegan time.Duration // when the refill and its latest period began; began is 0 unless a refill is under way
+	restsUntil         time.Duration // when a long refill goes on, or 0 if it is not resting
 }
 
 func (r *refilling) isLong(now node.Now) bool { return r.began != 0 && now.Mono-r.began > hurriedFor }
@@ -44,13 +45,15 @@ func (r *refilling) isLong(now node.Now) bool { return r.began != 0 && now.Mono-
 // A readSecond is what has been decoded of a second's arrivals.
 type readSecond struct {
 	at                reading.Second
-	delayed, punctual bool // which were wanted
+	delayed, punctual bool // which kinds of its readings the index wanted
 	lent              []frame.Transfer
 	batches           []packed.Batch
 	err               error
 }
 
-// refill takes in the wanted seconds that have no epoch, and starts to read the newest of the others that the store has.
+// refill starts to read the newest wanted period that the store has, unless a read is under way. On the way it marks as covered
+// the wanted seconds that have no epoch, and so no readings. It marks as tried those that the store lacks, and has the store
+// repair them.
 func (g *group) refill(now node.Now) {
 	s, p, series := g.station, g.past, g.series(wire.ArrivalsDelay)
 	var next reading.Second
@@ -141,7 +144,7 @@ func (g *group) readPeriod(at reading.Second) {
 func (r *readSecond) decode(g *ledger.Group, reader *ledger.Reader, a ledger.Arrivals) {
 	var delayed, punctual []packed.Batch
 	if r.lent, r.err = g.LentIn(&a); a.Second != r.at {
-		r.err = repeats.ErrDamaged // The store now knows, and has them repaired.
+		r.err = repeats.ErrDamaged // The read has told the store of the damage, and the store has the arrivals repaired.
 	}
 	if r.delayed && r.err == nil {
 		delayed, r.err = reader.Delayed(r.at)
@@ -152,7 +155,8 @@ func (r *readSecond) decode(g *ledger.Group, reader *ledger.Reader, a ledger.Arr
 	r.batches = append(punctual, delayed...)
 }
 
-// indexRead takes one step with what has been decoded, unless a seal is near. It reports whether more can be done at once.
+// indexRead puts about indexedAtOnce decoded readings in the index, unless a seal is near. It reports whether it should be called
+// again at once.
 func (g *group) indexRead(now node.Now) bool {
 	p := g.past
 	if p.restsUntil != 0 && now.Mono >= p.restsUntil {

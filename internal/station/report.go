@@ -18,6 +18,8 @@ import (
 	"github.com/gridline/gridline/internal/station/router"
 )
 
+// This file reports the station's state: its heartbeat, from which the planner learns the load; its health; and its gauges.
+
 const (
 	// Work comes in bursts, one each round, so rates are measured over at least this long. A heartbeat that is sent sooner repeats the last rates.
 	minSpan = 700 * time.Millisecond
@@ -31,8 +33,8 @@ const (
 
 // load counts readings since the rates were last computed. The router has its own counts.
 type load struct {
-	refused    int // by a writer, for lack of capacity
-	replicated int // kept for groups that other stations write
+	refused    int // readings that a writer refused for lack of capacity
+	replicated int // readings in the frames that other stations' writers have pushed here
 
 	since time.Duration
 	rates wire.StationLoad
@@ -70,7 +72,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	h.Station = &load
 }
 
-// epochStatus adds what the station knows of frames to the pair's status.
+// epochStatus returns the pair's status, with what the station knows of the epochs' frames added.
 func (s *Station) epochStatus() *epoch.Status {
 	status := s.host.Status()
 	for i := range status.Reports {
@@ -78,7 +80,9 @@ func (s *Station) epochStatus() *epoch.Status {
 		if r.Evidence != nil {
 			r.Evidence.Framed, r.Evidence.Bridged = s.chains.Of(r.ID).Newest(), s.bridge(r.ID)
 		}
-		// A second is recorded only once the spare has been sent it. If the pair died, no other station could prove any frame by that record.
+		// The writer reports a link only once it has pushed that second to the spare. If the coordinators recorded a newer link
+		// and the pair then died, no other station would have the digests that lead to the record, and none could prove any
+		// frame.
 		for w := range s.writers {
 			if w.seat.id == r.ID && w.finished < w.reachAt+reachReported {
 				r.Reach = w.reach
@@ -91,7 +95,7 @@ func (s *Station) epochStatus() *epoch.Status {
 	return status
 }
 
-// sitting returns the process's seat in the newest epoch that it takes part in, or nil.
+// sitting returns the process's seat in the group's newest running epoch of which it is a member, or nil.
 func (g *group) sitting() *seat {
 	for _, seat := range slices.Backward(g.seats) {
 		if role := seat.Role(); role != epoch.Stopped && role != epoch.Waiting && !seat.isOver() {
@@ -101,7 +105,7 @@ func (g *group) sitting() *seat {
 	return nil
 }
 
-// votes reports whether the process is a member of an epoch that goes on.
+// votes reports whether this process is a member of one of a group's running epochs, and so could take part in a switch.
 func (s *Station) votes(id city.StationID) bool {
 	g := s.findGroup(id)
 	return g != nil && g.sitting() != nil
@@ -179,7 +183,7 @@ func (w *writer) computeRates(now node.Now, rate func(int) int) {
 	}
 	slices.SortStableFunc(others, func(a, b wire.CellLoad) int { return cmp.Compare(b.Readings, a.Readings) })
 	w.rates.Cells = append(shared, others[:min(len(others), busiestCells)]...)
-	slices.SortFunc(w.rates.Cells, func(a, b wire.CellLoad) int { return cmp.Compare(a.Cell, b.Cell) }) // which packs best
+	slices.SortFunc(w.rates.Cells, func(a, b wire.CellLoad) int { return cmp.Compare(a.Cell, b.Cell) }) // This order compresses best.
 }
 
 // ErrNoView is why a station that has just started is not healthy.
@@ -232,10 +236,11 @@ func (s *Station) Healthy(now node.Now) error {
 			return err
 		}
 	}
-	return cmp.Or(s.frames.Restored(), s.arrivals.Restored()) // It may have no part left in its own group.
+	return cmp.Or(s.frames.Restored(), s.arrivals.Restored()) // The stores may also be waiting for a group that the station has left.
 }
 
-// lacksASpare returns an epoch of two other members that runs or is pending, or nil. The loss of either would stop it.
+// lacksASpare returns an epoch that runs or is pending with only two members, of which this station is not one, or nil. The loss
+// of either member would stop that epoch, so this station must not tell an operator that it is safe to go on.
 func (g *group) lacksASpare() *epoch.Epoch {
 	epochs := g.row().Epochs
 	for i := range epochs {
@@ -258,7 +263,8 @@ func (g *group) handsOverAtFullStrength(second reading.Second) bool {
 	return old.Ending && !old.Frozen && (old.End == 0 || second < old.End) && len(old.Members) == city.GroupSize && (seat < 0 || old.Members[seat] == self)
 }
 
-// maxSealLag is more than a switch takes, with the time until a spare is sent the frame.
+// A station is unhealthy if a seal is more than maxSealLag overdue. That is more than a switch takes, together with the time
+// until a spare is sent the frame.
 const maxSealLag = 3 * time.Second
 
 func (g *group) sealLag(now node.Now, seat *seat) time.Duration {

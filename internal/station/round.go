@@ -8,10 +8,13 @@ import (
 	"github.com/gridline/gridline/internal/station/router"
 )
 
+// This file carries out the steps of the station's schedule (package rounds) as they fall due.
+
 // Work that is done this soon after it was due is on time.
 const onTime = 20 * time.Millisecond
 
-// knowsTime reports whether the schedule's clock is reliable enough to tell a sender to give up on a reading.
+// knowsTime reports whether other clocks confirm the schedule's clock, and none that counts contradicts it. Only then may the
+// station do what cannot be undone, such as calling a reading expired or cutting its log.
 func (s *Station) knowsTime(now node.Now) bool {
 	clock := s.schedule.Clock(now)
 	return !s.centre.Doubts(now, clock) && s.host.ClocksAgree(now, clock) && !s.host.Contradicts(now, clock)
@@ -79,7 +82,8 @@ func (s *Station) adjustAdmission(now node.Now) {
 	}
 }
 
-// noteDelay tells admission control, once, of a timer that is later than the station's own work can explain.
+// noteDelay is called when the station wakes. If it wakes later than its timer asked, it tells admission control how much of the
+// delay its own work cannot explain. Each late timer counts once.
 func (s *Station) noteDelay(now node.Now) {
 	late := now.Mono - s.wakeAt
 	if s.wakeAt == 0 || late <= onTime {
@@ -91,7 +95,7 @@ func (s *Station) noteDelay(now node.Now) {
 	}
 	s.admission.NoteDelay(now, late)
 	for w := range s.writers {
-		if late > onTime { // Its commits were slow for want of a core.
+		if late > onTime { // The writer's commits were slow for want of a core, and not because of their size.
 			w.slowCommits = 0
 		}
 	}

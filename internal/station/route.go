@@ -69,13 +69,15 @@ func (s *Station) passOn(now node.Now, m *wire.Lookup) {
 			return
 		}
 	}
-	// A second that is open may be about to get a writer, and the router sends the batch again.
+	// No station could be reached. If the second is over, the batch is unknown. An open second may be about to get a writer, so
+	// there is no reply, and the router sends the batch again.
 	if b := m.Batch.Batch; b != nil && b.Second() <= s.schedule.Sealable(s.schedule.Clock(now)) {
 		s.replies.Unknown(acks.Origin{Router: m.Router, ID: m.Batch.ID})
 	}
 }
 
-// take reports false if a checked batch is for another station.
+// take handles a checked batch: it queues the batch to be saved, judged or looked up, or replies at once. It reports false if
+// this station can do none of those, and the caller must pass the batch on.
 func (g *group) take(now node.Now, from acks.Origin, b packed.Batch) bool {
 	s, second := g.station, b.Second()
 	w := g.writerOf(second)
@@ -106,7 +108,7 @@ func (g *group) take(now node.Now, from acks.Origin, b packed.Batch) bool {
 		g.lookups.Add(now, from, b)
 	case !g.canLookUp(second) && !g.hasNoEpoch(second):
 		return false
-	case w == nil && second > s.schedule.Sealable(s.schedule.Clock(now)): // A close has settled it early, and its sender is not late yet.
+	case w == nil && second > s.schedule.Sealable(s.schedule.Clock(now)): // The close of an epoch has settled the second before its grace ended, so its sender must not be told that it is late.
 		s.replies.Unknown(from)
 	case g.canLookUp(second):
 		g.lookups.Add(now, from, b)
@@ -150,7 +152,8 @@ func (g *group) takers(now node.Now, b packed.Batch) []city.StationID {
 	return append(g.holders(now, open), g.holders(now, open+1)...) // The first may be closed meanwhile.
 }
 
-// holders returns the other stations that may write a second, or have it in their logs, the likeliest first.
+// holders returns the stations that may write a second, or have it in their logs, the likeliest first. The list may include this
+// station.
 func (g *group) holders(now node.Now, second reading.Second) (stations []city.StationID) {
 	if g.row().Inherits(second) {
 		voters := g.row().Inherited.OldVoters()
@@ -193,8 +196,8 @@ func (g *group) holders(now node.Now, second reading.Second) (stations []city.St
 	return stations
 }
 
-// askedForWriter names the writer to a router, which is also told if this station becomes that:
-// asking again and again would add to an overload.
+// askedForWriter tells a router who the group's writer is, if this station knows. It also remembers the router for a while, and
+// tells it if this station becomes the writer, since asking again and again would add to an overload.
 func (g *group) askedForWriter(now node.Now, asker string) {
 	if g.newestWriter() != nil {
 		g.announce(asker)

@@ -27,11 +27,11 @@ const clockRetry = 50 * time.Millisecond
 // So the writer then closes the second with its last commit, tells the mergers at once what that has added, and has the frame and the confirmation ready when the grace ends.
 type sealing struct {
 	stragglers  *stragglers.Watch
-	holding     ledger.Holding // the slots for which those routers are expected
+	holding     ledger.Holding // the group's slots in the second for which stragglers expects routers
 	home        stragglers.Home
 	speculated  reading.Second // the newest second whose speculative frame was sent
-	closedEarly reading.Second // likewise, that was closed before its grace ended
-	toldLast    reading.Second // likewise, whose last readings the mergers have been sent
+	closedEarly reading.Second // the newest second that was closed before its grace ended
+	toldLast    reading.Second // the newest such second whose last readings the mergers have been sent
 	takeover
 	resumedAt time.Duration // when the station last woke too late for a seal
 }
@@ -49,7 +49,8 @@ func (w *writer) speculate(now node.Now) {
 	}
 }
 
-// closeEarly closes the next second at its last commit, unless a reading that misses that would be lost, or is known to be on its way.
+// closeEarly closes the next second at its last commit, before its grace ends. It does so only with a late_s, which saves any
+// reading that comes afterwards as a delayed one, and not while a router or the home station is still awaited.
 func (w *writer) closeEarly(now node.Now) {
 	s, at := w.station, w.closed+1
 	if at != s.schedule.Sealing() || at != w.speculated || !w.seat.Writing() || now.Mono < w.firstSealAt || w.expected().Awaits(at) || w.home.IsSilent() {
@@ -61,8 +62,9 @@ func (w *writer) closeEarly(now node.Now) {
 	}
 }
 
-// expected returns the routers that should have sent readings for the next seal. It goes by that second's slots and not by the plan,
-// since a loan runs on for some seconds after the plan has ended it.
+// expected returns the watch on the routers that should have sent readings for the next seal. It first tells the watch if the
+// group's slots have changed. It goes by the second's logged slots and not by the plan, since a loan runs on for some seconds
+// after the plan has ended it.
 func (w *writer) expected() *stragglers.Watch {
 	if second := w.second(w.closed + 1); second != nil && second.NoteHolding(&w.holding) {
 		w.stragglers.NoteNewSlots(second.At)
@@ -81,12 +83,15 @@ func (w *writer) tellLast() {
 	}
 }
 
-// trustsClock is needed because the schedule follows the clocks only from round to round, and one that is fast would make good readings late.
+// trustsClock reports whether a second clock confirms the time by which the writer would close a second. The schedule takes the
+// time only once a round, and a fast clock would make good readings late.
 func (w *writer) trustsClock(now node.Now) bool {
 	confirmed := w.station.host.Clock(now)
 	return w.station.host.ClocksAgree(now, confirmed) && clustertime.Agree(confirmed, w.station.schedule.Clock(now))
 }
 
+// close stops the seconds up to through from taking readings. It first commits what the station's own router and the queue still
+// have of them.
 func (w *writer) close(now node.Now, through reading.Second) {
 	s := w.station
 	s.router.FlushThrough(now, through, s.view.City.Schedule.Late() > 0)
@@ -126,7 +131,7 @@ func (w *writer) seal(now node.Now) time.Duration {
 			s.delivery.Prepare(w.group.id, second.Frame(), false)
 			break
 		}
-		if !w.observe(now, w.closed) || !w.seat.Settled(at) { // It may have had more to log.
+		if !w.observe(now, w.closed) || !w.seat.Settled(at) { // observe may have logged more, which must be durable before the seal.
 			break
 		}
 		if !w.seat.Seal(second.Digest()) {

@@ -18,7 +18,8 @@ import (
 // This file is a station's part in moving a shard, whose steps package ownership lists. The writer of the old home's first epoch without
 // the shard tells the new home where that epoch began. So a move that has begun ends without the coordinators.
 
-// A release is the old home's word on one move.
+// A release identifies one move of a shard. The old home's word for it is the second from which that home no longer has the
+// shard.
 type release struct {
 	shard     city.ShardID
 	announced int64
@@ -54,7 +55,7 @@ func (w *writer) followHomes() {
 	}
 }
 
-// forgetReleases drops the word on the moves that the view no longer has.
+// forgetReleases drops what old homes have said about moves that the view no longer has.
 func (g *group) forgetReleases() {
 	maps.DeleteFunc(g.released, func(r release, _ reading.Second) bool {
 		return !slices.ContainsFunc(g.station.view.Homes[r.shard].Moves, func(m ownership.Move) bool { return m.Announced == r.announced })
@@ -66,7 +67,8 @@ func (g *group) releasedFrom(m shardMove) reading.Second {
 	return min(cmp.Or(m.Released, ownership.Forever), cmp.Or(g.released[release{m.shard, m.Announced}], ownership.Forever))
 }
 
-// takeShards logs the shards that have been released in each open second that lacks them. A frame that was sent ahead is left as it is.
+// takeShards logs, in each open second that allows it, that the group is the home of the shards that their old homes have
+// released. It skips a second whose speculative frame has been sent.
 func (w *writer) takeShards() {
 	for at := max(w.closed, w.speculated) + 1; at <= w.seat.Mark() && len(w.taking) > 0; at++ {
 		var shards []city.ShardID
@@ -104,7 +106,8 @@ func (w *writer) tellReleased(now node.Now) {
 	}
 }
 
-// receiveReleased keeps an old home's word. Every member does, so that a new writer need not wait for the next.
+// receiveReleased keeps an old home's word that it has given some shards up from a second on. Every member keeps it, so that a
+// new writer need not wait for the next message.
 func (s *Station) receiveReleased(now node.Now, from string, m *wire.Released) {
 	g := s.findGroup(m.To)
 	if g == nil || m.Second <= 0 || !s.view.MayLead(from, m.From) {
@@ -125,7 +128,8 @@ func (s *Station) receiveReleased(now node.Now, from string, m *wire.Released) {
 	}
 }
 
-// withoutEpoch returns a second in which the group had no epoch. Its readings are late in the shards that can have had no other home.
+// withoutEpoch returns an empty second, for looking up readings of a second in which the group had no epoch. It has only the
+// shards that can have had no other home then, since only their readings are certain to be late.
 func (g *group) withoutEpoch(at reading.Second) *ledger.Second {
 	v, shards := g.station.view, []city.ShardID{}
 	for _, e := range g.row().Epochs {
@@ -138,7 +142,8 @@ func (g *group) withoutEpoch(at reading.Second) *ledger.Second {
 	return g.ledger.In(&epoch.Epoch{Shards: shards}).Open(at)
 }
 
-// homeStation returns the station whose shard is the epoch's only one, and which has the group's id. Most readings come in there.
+// homeStation returns the station that has the group's id, if that station's shard is the epoch's only one, and otherwise
+// observed.NoHome. Most of such a group's readings come in at that station.
 func (seat *seat) homeStation() city.StationID {
 	if g := seat.group; seat.Epoch().Shards == nil && g.station.view.City.HasStation(g.id) {
 		return g.id

@@ -12,20 +12,26 @@ import (
 	"github.com/gridline/gridline/internal/station/ledger"
 )
 
-// A delayed reading that is shed is mostly sent again at once, and a frame can never take back what it has said. So the writer logs a router's lots
-// in a second that is a little ahead, where any successor has them too. Until that second's last round, it forgives each lot whose witnesses are saved.
+// This file records in frames the delayed readings that routers have shed, so that answers can say how much of the traffic they
+// observed. But most such readings are sent again at once, and a frame can never take back what it has said. So the writer logs a
+// router's lots in a second that is a little ahead, where any later writer has them too. Until that second's last round it looks
+// up each lot's witnesses, and forgives, that is cancels, a lot whose witnesses have all been saved.
 //
-// To say where readings lay can cost as much as to save them. So where an uplink or the cores have no room for a lot, the writer writes its second off:
-// a frame says that none of it was observed in the group's cells, and nothing more need be said of it.
+// To say in which cells readings lay can cost as much as to save them. So if the uplink or the cores have no room for a lot, the
+// writer writes the lot's second off: a frame says that nothing of that second was observed in the group's cells, and further
+// lots of it are ignored.
 
 const (
-	// maxHeldSheds bounds those that wait for room in the log, and the lots that a writer remembers. maxLots is more than a router makes of one second.
+	// maxHeldSheds bounds the reports that wait for room in the log, and the lots that a writer remembers. maxLots is more lots
+	// than a router makes of one second.
 	maxHeldSheds, maxLots = 1 << 14, 32
-	// lotsAhead is by how many seconds a lot's follows the next second of arrival.
+	// A lot is logged lotsAhead seconds after the next second of arrival, which gives its sender time to send the readings again.
 	lotsAhead = 3
-	// A lot that is shed again meanwhile moves ahead again, by up to this part of its age in all. Its sender is draining a backlog.
+	// If the same lot is shed again meanwhile, its sender is draining a backlog, and the lot moves to a later second. It stops
+	// moving once it has moved by 1/postponedDivisor of its first age.
 	postponedDivisor = 4
-	// A lot goes to the backup, and then in a frame, where its rows are over twice as long, to two mergers and the third copy.
+	// lotCopies is about how many times a lot's bytes cross the uplink. They go to the backup, and then in a frame, where the
+	// rows are over twice as long, to two mergers and the spare.
 	lotCopies = 8
 )
 
@@ -33,19 +39,19 @@ const (
 type heldLots struct {
 	sheds  []wire.DelayedShed // yet to be logged
 	logged map[lotID]loggedLot
-	checks int // that are under way
+	checks int // how many lookups of witnesses are under way
 
 	writtenOff map[reading.Second]bool
 }
 
-// A lotID is the same for a request that is shed again.
+// A lotID recognizes a lot: the same readings give the same id when they are shed again.
 type lotID struct {
 	second   reading.Second
 	readings uint32
 	least    [packed.Witnesses]packed.Witness
 }
 
-// A loggedLot says where a lot is, and where it was first.
+// A loggedLot says in which second a lot is logged and under which number, and in which second it was first logged.
 type loggedLot struct {
 	at, first reading.Second
 	number    uint32
@@ -58,7 +64,8 @@ func (w *writer) noteDelayedShed(now node.Now, shed wire.DelayedShed) {
 	}
 }
 
-// logDelayedSheds is a round's work. It drops the lots of seconds that take no more readings.
+// logDelayedSheds is a round's work: it logs the lots that have come, and has the witnesses of open lots looked up. It drops the
+// lots of seconds that are too old to take any more readings.
 func (w *writer) logDelayedSheds(now node.Now) {
 	arrival, g := w.arrival(true), w.group
 	if g.past == nil || arrival > w.seat.Mark() || w.seat.Room() == 0 {
@@ -101,7 +108,8 @@ func (w *writer) logDelayedSheds(now node.Now) {
 	}
 	for _, at := range slices.Sorted(maps.Keys(added)) {
 		if !w.second(at).AddLots(added[at], w.append) {
-			w.logged, w.writtenOff = nil, nil // All are tried again, and any that count twice make observed too low.
+			// The log has no room. All lots are tried again, and any that then count twice can only understate what was observed.
+			w.logged, w.writtenOff = nil, nil
 			return
 		}
 	}
@@ -118,10 +126,10 @@ func (w *writer) logDelayedSheds(now node.Now) {
 	}
 }
 
-// checkLots looks up the witnesses of a second's lots.
+// checkLots looks up the witnesses of a second's lots, and forgives each lot whose witnesses are all saved.
 func (w *writer) checkLots(now node.Now, second *ledger.Second) {
 	batches, lotsOf := map[packed.Block]packed.Batch{}, map[packed.Block][]uint32{}
-	unsaved := map[uint32]int{} // witnesses, by lot
+	unsaved := map[uint32]int{} // by lot: how many of its witnesses are not known to be saved
 	for number, lot := range second.Lots {
 		for _, witness := range lot.Shed.Named() {
 			b := batches[witness.Block]

@@ -10,12 +10,18 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
+// A source, such as a Kafka topic, renews a lease to show that it is still delivering readings (package lease). This file passes
+// those renewals to the leading coordinator, in the station's heartbeats.
+
 const (
-	// maxRenewedParts and maxRenewals bound what one heartbeat says of sources. One token gets half.
+	// maxRenewedParts and maxRenewals bound what one heartbeat says of sources. The renewals that come with any one token may use
+	// only half of each.
 	maxRenewedParts, maxRenewals = 4 * lease.MaxParts, 8 * lease.MaxSources
-	// A station that has not heard the leader for this long sends sources to another, while their leases still hold.
+	// A station that has not heard the leading coordinator for this long tells sources to try another station, while their leases
+	// still hold.
 	replyMissedAfter = limits.MaxHeartbeatInterval + 400*time.Millisecond
-	// After this long it can no longer tell which sources are silent. A change of leader takes less.
+	// After this long without the leading coordinator, a station can no longer tell which sources are silent. A change of leader
+	// takes less.
 	leaderLostAfter = 10 * time.Second
 )
 
@@ -25,7 +31,8 @@ type sources struct {
 	leaderHeard time.Duration
 }
 
-// RenewLease takes a checked renewal. It passes on even one that may not reach the leader, since there may be a new one by then.
+// RenewLease takes a checked renewal for the next heartbeat. If the leading coordinator has not been heard lately, it tells the
+// source to try another station. It sends the renewal all the same, since there may be a new leader by then.
 func (s *Station) RenewLease(now node.Now, r lease.Renewal) lease.Outcome {
 	if s.view == nil {
 		return lease.TryAnother
@@ -39,7 +46,7 @@ func (s *Station) RenewLease(now node.Now, r lease.Renewal) lease.Outcome {
 	return lease.Taken
 }
 
-// add reports whether the next heartbeat has the renewal.
+// add puts a renewal in the next heartbeat, unless it is there already. It reports false if there is no room.
 func (s *sources) add(r lease.Renewal) bool {
 	parts, renewals := 2*len(r.Parts), 2
 	for _, held := range s.renewals {

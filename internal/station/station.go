@@ -15,6 +15,29 @@
 //
 // Package pair decides who the writer is, and what is durable. Only the writer reads the entries, unless a frame is missing.
 // All this work is done in rounds, a few each second (round.go).
+//
+// # Words
+//
+// Besides the words of the glossary and of docs/replication.md, this package uses these:
+//   - Three types nest. A group is the station's part in one group, a seat its part in one of that group's epochs, and a writer
+//     its state while it writes that epoch.
+//   - An entry is one record of the pair's log. A period is a few consecutive seconds whose entries are compressed together, so
+//     that a second can be decoded only with the earlier seconds of its period.
+//   - A second is open while it takes readings, closed once it takes no more, and sealed, or final, once the backup has confirmed
+//     its digest. An epoch is closed once the coordinators have settled which seconds it has.
+//   - An epoch is at rest if it gets no more frames, because it is closed or because its close waits for an absent node. A
+//     station has finished such an epoch once it has synced every frame that it can make of it.
+//   - A digest is the SHA-256 of a second's frame. An epoch's digests form a hash chain, and a link is the chain's head as of one
+//     second. The record is the newest link that the coordinators have stored.
+//   - Seconds in doubt are given up when an operator says that the disks which could settle them will not return.
+//   - The horizon is the resend horizon, or the oldest second within it.
+//   - A group's past is its writer's index of saved readings, with the set of seconds that the index covers.
+//   - A block is a square of neighbouring cells, and a place is one cell of a block. A batch has the readings of one block
+//     (package packed). It is checked once its Check method has passed.
+//   - A lot counts some delayed readings of one second that were shed, and names a few of them, its witnesses. An epoch's
+//     witnesses are something else: the members that gave evidence while its close waited.
+//   - A ladder epoch is one that release 0.9.0 wrote with several graces (package upgrade/ladder). Inherited seconds are older
+//     still, and are in Raft logs.
 package station
 
 import (
@@ -58,17 +81,18 @@ type Config struct {
 	Run     uint64 // as in the process's view.Node
 	Secret  uint64 // random too, and known to no other node
 	Machine machine.ID
-	FateOf  func(run uint64, at machine.ID) machine.Fate // of an earlier process of this station; optional
+	FateOf  func(run uint64, at machine.ID) machine.Fate // says what has become of an earlier process of this station; optional
 
 	Log     *slog.Logger          // optional
 	Metrics prometheus.Registerer // optional
 
-	// IndexMemory, if set, replaces the bytes that the indexes of saved readings may take in memory.
+	// IndexMemory, if set, replaces MostIndexMemory as the bytes that the indexes of saved readings may take in memory.
 	IndexMemory int
 
 	// Collect, if set, is called at the start of each round and just before each seal, and may call Offer.
 	Collect func(node.Now)
-	// Nap, if set, keeps all but urgent messages from waking the station until a time. They must be received before its timer is served.
+	// Nap, if set, keeps all but urgent messages from waking the station until a time (naps.go). The caller must hand the station
+	// the messages that have waited before it next calls Advance.
 	Nap func(until time.Duration)
 	// HeartbeatNow, if set, has the next heartbeat sent at once.
 	HeartbeatNow func()
@@ -88,7 +112,7 @@ type Station struct {
 	oldData
 	name    string
 	metrics *metrics.Metrics
-	view    *view.View // nil until the first ApplyView, as is all that needs it
+	view    *view.View // nil until the first ApplyView, which also makes the stores and the router below
 
 	host     *pair.Host
 	frames   *framestore.Store
@@ -112,22 +136,22 @@ type Station struct {
 	sources          sources
 	load             load
 	refusals         refusals
-	seatsDue         int           // as in the last grant
-	toldToShed       bool          // likewise
-	askedToShedUntil time.Duration // routers shed for it until then
+	seatsDue         int           // how many groups wait for this station to take a seat, by the coordinators' last grant
+	toldToShed       bool          // by the last grant, this station and another member of one of its groups are short of disk space
+	askedToShedUntil time.Duration // other stations' routers shed readings at this station's request until then
 
-	syncAt   time.Duration // when the store is next synced
-	retryAt  time.Duration // when the digests are, after a failure
+	syncAt   time.Duration // when the stores are next synced
+	retryAt  time.Duration // when the digests are next synced, after a failed write
 	wakeAt   time.Duration // when Advance should be called next, or 0
 	roundCPU time.Duration // CPUTime when the round began
 	buffer   []byte        // for a frame that is being checked
-	shares   []frame.Share // likewise
+	shares   []frame.Share // memory for that frame's decoded shares
 }
 
 // LogFolder is the folder of the pair's log, within a station's.
 const LogFolder = "logs"
 
-// Open reads the station's log.
+// Open reads the station's log. The other stores are opened with the first view, since they need the city's settings.
 func Open(c Config) (*Station, error) {
 	s := &Station{Config: c, name: c.ID.Name(), metrics: metrics.New(c.Metrics)}
 	s.Log = cmp.Or(s.Log, slog.New(slog.DiscardHandler))
@@ -151,11 +175,12 @@ func Open(c Config) (*Station, error) {
 	return s, err
 }
 
+// start opens the stores, and makes the parts of the station that need a view.
 func (s *Station) start(now node.Now, v *view.View) error {
 	frames, err := s.Disk.Sub("frames")
 	digests, other := s.Disk.Sub("digests")
 	arrivals, third := s.Disk.Sub("arrivals")
-	indexes, fourth := s.Disk.Sub("spool") // What 0.9.0 has left there goes too.
+	indexes, fourth := s.Disk.Sub("spool") // Opening the indexes empties this folder, also of what 0.9.0 has left there.
 	copies, fifth := s.Disk.Sub("copies")
 	unknown, sixth := s.Disk.Sub("kept")
 	if err := errors.Join(err, other, third, fourth, fifth, sixth); err != nil {
@@ -286,7 +311,7 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 	case *wire.SealedFrame:
 		s.receiveFrame(now, from, m)
 	case *wire.FetchRequest:
-		for w := range s.writers { // It may be for a frame that has just been delivered.
+		for w := range s.writers { // The request may be for a frame that has been delivered, and is not in the store yet.
 			if w.group.id == m.Group && m.To > w.pushed() {
 				w.pushFrames(now)
 			}
@@ -355,7 +380,8 @@ func (s *Station) Advance(now node.Now) time.Duration {
 		wake = min(wake, s.suppliers.acksAt)
 	}
 	if slices.ContainsFunc(s.groups, func(g *group) bool { return g.unprepared && g.past != nil }) && !s.awaitsSeal(now) {
-		wake = now.Mono // An answer from this station's own router has come.
+		// This station's own router has just answered a question about a delayed batch, which can now go on.
+		wake = now.Mono
 	}
 	s.ladder.Advance(now)
 	wake = min(wake, now.Mono+s.frames.Advance(now), now.Mono+s.arrivals.Advance(now))

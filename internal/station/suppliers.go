@@ -24,10 +24,11 @@ const (
 // suppliers are the routers that send delayed readings, and nothing urgent.
 type suppliers struct {
 	until  map[string]time.Duration
-	acksAt time.Duration // until then their acks wait, unless they have news
+	acksAt time.Duration // until then their acks may wait, if they only say that readings are saved
 }
 
-// noteSupplier is called after each Forward.
+// noteSupplier is called after each Forward. It counts the router as a supplier if it has sent delayed readings, and the two
+// stations exchange nothing else.
 func (s *Station) noteSupplier(now node.Now, router string, f *wire.Forward) {
 	u := &s.suppliers
 	if router == s.name {
@@ -46,6 +47,8 @@ func isDelayed(b wire.ForwardedBatch) bool {
 	return b.Batch.Check() == nil && b.Batch.Delayed() && !b.Lent
 }
 
+// expectsMoreFrom reports whether this station has other traffic with a station: it forwards readings there, or that station is
+// the home station or a member of one of its groups.
 func (s *Station) expectsMoreFrom(now node.Now, name string) bool {
 	id, _ := city.StationNamed(name)
 	return s.router.ForwardsTo(now, name) || slices.ContainsFunc(s.groups, func(g *group) bool {
@@ -64,7 +67,8 @@ func (u *suppliers) mayWait(now node.Now, router string, m *wire.Acks) bool {
 	return now.Mono < min(u.acksAt, u.until[router]) && len(m.Returned)+len(m.NotLed)+len(m.Leaders) == 0 && !slices.ContainsFunc(m.Others, isNews)
 }
 
-// noteDurable is called when a commit that began at some time is on both disks.
+// noteDurable is called when a commit is on both disks, with the time at which it began. From the round's commit on, suppliers'
+// acks wait no longer.
 func (u *suppliers) noteDurable(began time.Duration) {
 	if began >= u.acksAt-ackWait {
 		u.acksAt = 0

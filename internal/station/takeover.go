@@ -12,13 +12,14 @@ import (
 	"github.com/gridline/gridline/internal/station/stragglers"
 )
 
-// A new writer waits before it seals, so that routers can find it and send again what the last one had not acknowledged.
-// Most of a group's readings come in at its writer's own station. So if that may only have been slow, it is waited for longer.
+// A new writer waits firstSealDelay before it seals, so that routers can find it and send again what the last writer had not
+// acknowledged. Most of a group's readings come in at its usual writer's own station. So if the writer that was replaced may only
+// have been slow, the wait is slowWriterWait.
 const (
 	firstSealDelay = 200 * time.Millisecond
 	slowWriterWait = 300 * time.Millisecond
-	// Once its readings have come, only this much of the wait is needed. The other routers have missed an ack by the time
-	// of such a switch and have asked for the writer, so they are told at once, and reply within a round trip.
+	// Once the replaced writer's station has sent its readings, the wait shrinks to resendWait. By the time of such a switch the
+	// other routers have missed an ack and asked for the writer, so they are told at once, and reply within a round trip.
 	resendWait = 2 * rounds.ForwardMargin
 )
 
@@ -56,6 +57,7 @@ func (w *writer) noteSwitch(role epoch.Role) {
 	}
 }
 
+// noteRouter is called for each batch from another station. It shortens the wait if that is the replaced writer's station.
 func (t *takeover) noteRouter(router string) {
 	if router == t.awaited {
 		t.firstSealAt, t.awaited = t.firstSealAt-slowWriterWait+resendWait, ""
@@ -69,16 +71,17 @@ func (seat *seat) followSuccessor(now node.Now) {
 	}
 }
 
-// proposed is the open seconds' entries that a member has decoded for its spare. That takes the earlier seconds of their period too, and is most of
-// a switch's time. So it is done once, for all the seconds, each copy of the proposal, and the writer that the member then becomes.
+// proposed caches the open seconds' entries that a member has decoded in order to propose a switch to its spare. Decoding needs
+// the earlier seconds of their period too, and takes most of a switch's time. So the result serves every repeat of the proposal,
+// and the writer that the member then becomes.
 type proposed struct {
 	by      *pair.Member
-	term    uint32 // which it has left, so that its log does not change
+	term    uint32 // the term that the member has left; its log cannot change until the next
 	reader  *ledger.Reader
 	entries map[reading.Second][][]byte
 }
 
-// entriesToTakeUp is Entries for a new writer.
+// entriesToTakeUp returns an open second's entries for a new writer, already decoded if its proposal has done that.
 func (seat *seat) entriesToTakeUp(at reading.Second) [][]byte {
 	if p := &seat.group.proposed; p.by == seat.Member && p.term+1 == seat.Term() && seat.HasSwitched() && p.entries[at] != nil {
 		return p.entries[at]

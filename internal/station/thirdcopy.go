@@ -23,7 +23,8 @@ type thirdCopy struct {
 	bytes   int
 }
 
-// hasRoomForThirdCopies reports false where sending them could have live readings shed.
+// hasRoomForThirdCopies reports whether the uplink and the cores have room to spare. Otherwise sending third copies could cause
+// live readings to be shed.
 func (s *Station) hasRoomForThirdCopies() bool {
 	return s.meter.HasSpareUplink() && s.admission.HasRoomForThePast()
 }
@@ -47,7 +48,8 @@ func (g *group) forgetThirdCopies(horizon reading.Second) {
 	}
 }
 
-// thirdCopyOf returns the epoch of a second whose entries the station was sent, and its digest. It reports false if it lacks either.
+// thirdCopyOf returns the epoch and the digest of a second of which the station has a third copy. It reports false if it has no
+// such copy, or lacks the epoch's row or the digest.
 func (g *group) thirdCopyOf(at reading.Second) (e *epoch.Epoch, digest epoch.Hash, ok bool) {
 	if c, has := g.thirdCopies[at]; has {
 		e = g.station.epoch(c.epoch)
@@ -63,7 +65,7 @@ func (g *group) hasThirdCopy(at reading.Second) bool {
 	return ok
 }
 
-// loadThirdCopy decodes such a second, for lookups.
+// loadThirdCopy decodes a third copy for lookups, and keeps it only if it leads to the second's digest.
 func (g *group) loadThirdCopy(at reading.Second, done func(node.Now, [][]byte)) {
 	e, digest, _ := g.thirdCopyOf(at)
 	period := map[reading.Second][][]byte{}

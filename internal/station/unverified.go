@@ -13,8 +13,9 @@ import (
 // separately, as unverified. The spare (a witness of the epoch) may have been stolen, so its frames are dropped again
 // if the recorded digests turn up and differ, or if the spare is banned.
 
-// bridge returns the end of a chain that has all of this station's digests of an epoch, and zeros in the gaps between them. Without a gap it is zero.
-// That chain only grows, so a link that the row has taken stays on it.
+// bridge returns a link that vouches for all the digests that this station has of an epoch, although its chain has gaps. The link
+// is the head of a separate chain, which has those digests and a zero for each missing one. The link is zero if there is no gap.
+// That chain only grows, so a link that the coordinators have stored stays on it.
 func (s *Station) bridge(id epoch.ID) epoch.Link {
 	e, own := s.epoch(id), s.chains.Of(id)
 	if e == nil || e.First == 0 || !own.HasGap() {
@@ -30,12 +31,13 @@ func (s *Station) bridge(id epoch.ID) epoch.Link {
 	return bridged.Newest()
 }
 
-// A claim is a link up to which a witness has an epoch's digests.
+// A claim is a witness's unverified word for an epoch's digests: the witness's seat, and the link to which the digests lead.
 type claim struct {
 	seat int
 	link epoch.Link
 }
 
+// claims returns the claims in an epoch's row that the record does not verify.
 func claims(e *epoch.Epoch) (all []claim) {
 	for seat, w := range e.Witnesses {
 		if w.Bridged.Second != 0 {
@@ -47,7 +49,8 @@ func claims(e *epoch.Epoch) (all []claim) {
 	return all
 }
 
-// wantedUnverified returns the links before which the station lacks the witnesses' digests. It needs none while its own chain is whole.
+// wantedUnverified returns, for each claim whose digests the station has not all fetched, the link before which they are missing.
+// It wants none unless the epoch's close waits, and its own chain has a gap.
 func (s *Station) wantedUnverified(e *epoch.Epoch) (wanted []claim) {
 	own, from := s.chains.Of(e.ID), max(e.First, s.oldestWanted(e.Group))
 	if !e.Waits() || len(s.wanted(e)) == 0 {
@@ -75,7 +78,8 @@ func (s *Station) claimedDigest(e *epoch.Epoch, second reading.Second) (epoch.Ha
 	return epoch.Hash{}, false
 }
 
-// dropDisproved drops the frames that may have been copied on a word which no longer counts. The disk keeps them, so each process does this anew.
+// dropDisproved drops the frames that may have been copied on a witness's claim which no longer counts, since the true digest
+// differs or the witness is banned. The frames stay on the disk, so each process does this anew.
 func (g *group) dropDisproved(e *epoch.Epoch) {
 	s := g.station
 	for seat, p := range e.Members {

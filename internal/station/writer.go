@@ -23,8 +23,9 @@ import (
 )
 
 const (
-	// Each commit walks the whole dictionary, so few are best. But a round's must be durable before the seal.
-	// So batches wait for a round unless they would take about fullCommitTime, within these bounds in bytes.
+	// Each commit walks the whole dictionary with which entries are compressed, so few commits are best. But a round's commit
+	// must be durable before the seal. So batches wait for a round unless they amount to a full commit: as many bytes as take
+	// about fullCommitTime, within these bounds.
 	minFullCommit, maxFullCommit, fullCommitTime = 256 << 10, 3 << 20, 40 * time.Millisecond
 	// A seal cannot overtake the entries before it. So no batches are appended while this many bytes are not yet durable.
 	maxInflight = 512 << 10
@@ -32,11 +33,13 @@ const (
 	maxQueue, maxQueueWait = 8 << 20, 400 * time.Millisecond
 	// A commit of fewer than minQueue bytes was not slow because of its size, so shedding would not hurry it.
 	minQueue = 64 << 10
-	// Once two commits running have had more and taken slowCommit, no batches wait for room: they would hold up the next seal.
+	// A commit is slow if it has more than minQueue bytes and takes slowCommit. After two slow commits in a row, batches are
+	// refused instead of waiting for room, since they would hold up the next seal.
 	slowCommit = 200 * time.Millisecond
 )
 
-// A writer is what a process does while it writes an epoch. It lasts for one term: all that the next needs is in the log.
+// A writer is a process's state while it writes an epoch. It lasts until the process stops being the writer, and nothing is
+// handed on: all that the next writer needs is in the log.
 type writer struct {
 	station *Station
 	group   *group
@@ -47,18 +50,19 @@ type writer struct {
 	closed   reading.Second                    // no reading is added up to here
 	finished reading.Second                    // the frames up to here are final, and have been delivered
 
-	closedBeforeTerm reading.Second // the backup has the entries of all later seconds
+	// the newest second that was closed when the term began; the backup has the entries of all later ones
+	closedBeforeTerm reading.Second
 
 	queue         []byte   // the batches for the next commit, end to end
-	queued        []queued // one for each
+	queued        []queued // the origin of each of those batches
 	queueUse      highwater.Mark
 	extraCommitAt time.Duration // when they are committed, if that is before the next round
-	delayedAt     time.Duration // likewise for the group's delayed batches
+	delayedAt     time.Duration // when the group's delayed batches are committed, if that is before the next round
 
 	reach, reachAt reading.Second // about the greatest age that it has lately wanted to log, if that is over epoch.FreeAge, and in which second
 
-	blockedAt   time.Duration // when they first found too much in flight, or 0
-	slowCommits int           // in a row
+	blockedAt   time.Duration // when queued batches first found too much in flight, or 0
+	slowCommits int           // how many commits in a row have been slow
 	fullCommit  int
 
 	coder        *ledger.Coder
@@ -74,7 +78,7 @@ type writer struct {
 	unpushed []sealed // the seconds that it has delivered since the last round
 
 	offered packed.CellCounts // readings in each cell, since the rates were last computed
-	arrived packed.CellCounts // delayed ones, likewise
+	arrived packed.CellCounts // the delayed readings that were logged in each cell since then
 	rates   wire.GroupLoad    // only its Readings and Cells
 }
 
@@ -108,7 +112,8 @@ func newWriter(now node.Now, seat *seat) *writer {
 	w.takeUpLog()
 	usual := 0
 	for _, g := range s.groups {
-		if g == w.group || g.row().UsualWriter(g.id) == s.ID || g.newestWriter() != nil { // Its own group's readings come in here, whoever writes them.
+		// The writer's load will include the readings of each group that this station writes, or usually does.
+		if g == w.group || g.row().UsualWriter(g.id) == s.ID || g.newestWriter() != nil {
 			usual += g.lastSaved
 		}
 	}
@@ -123,7 +128,8 @@ func newWriter(now node.Now, seat *seat) *writer {
 	return w
 }
 
-// takeUpLog reads the seconds that earlier writers have left open.
+// takeUpLog replays the seconds that earlier writers have left open. A second that cannot be replayed is kept as nil, and is
+// never sealed.
 func (w *writer) takeUpLog() {
 	reader := w.seat.ledger.NewReader(w.seat.entriesToTakeUp)
 	for at := w.finished + 1; at <= w.seat.Mark(); at++ {
@@ -141,7 +147,8 @@ func (w *writer) takeUpLog() {
 	}
 }
 
-// resetCoder begins a new dictionary, after the seconds that have readings. A new backup has those seconds without a dictionary.
+// resetCoder begins a new dictionary, which only the seconds after the last one with readings will use. A new backup was sent the
+// open seconds spelled out, and so could not decode entries that went on with the old dictionary.
 func (w *writer) resetCoder() {
 	first := w.closed + 1
 	for at, second := range w.open {
@@ -152,7 +159,8 @@ func (w *writer) resetCoder() {
 	w.coder = w.seat.ledger.NewCoder(first)
 }
 
-// second returns a second that is not finished, or nil if it is beyond the mark, or an earlier writer has logged nonsense in it.
+// second returns a second that is not finished, and opens it if need be. It returns nil for a second that is finished or beyond
+// the mark, or whose entries from an earlier writer cannot be replayed.
 func (w *writer) second(at reading.Second) *ledger.Second {
 	second, known := w.open[at]
 	if !known && w.finished < at && at <= w.seat.Mark() {
@@ -182,7 +190,7 @@ func (w *writer) noteAppended(index uint64, ok bool) bool {
 // admit queues a checked batch of its epoch for the next commit, or refuses it. It reports false if the batch's second is closed.
 func (w *writer) admit(now node.Now, from acks.Origin, b packed.Batch) bool {
 	s, at := w.station, b.Second()
-	if at >= w.finished { // No loan could move the load of an older second.
+	if at >= w.finished { // The planner is told only of load that a loan could move, which an older second's is not.
 		w.offered.Add(b)
 	}
 	if from.Router != s.name {
@@ -193,7 +201,8 @@ func (w *writer) admit(now node.Now, from acks.Origin, b packed.Batch) bool {
 	case at <= w.closed:
 		return false
 	case !w.hasRoom(len(b)):
-		w.noteWait(now, admission.MaxUplinkWait) // What is refused comes back, and what is shed does not.
+		// Report a long wait, so that routers shed. A refused batch is sent again, but shed readings are not.
+		w.noteWait(now, admission.MaxUplinkWait)
 		w.refuse(now, from, b)
 		return true
 	}
@@ -298,7 +307,8 @@ func secondsOf(batches []packed.Batch) (seconds []reading.Second) {
 	return seconds
 }
 
-// accept appends or refuses the queued batches of one second, and sets them to nil. Batches beyond the mark are left to wait for the mark to rise.
+// accept logs or refuses the queued batches of one second, and sets them to nil in batches. Their acks then wait for the log to
+// be durable. Batches beyond the mark are left in the queue until the mark rises.
 func (w *writer) accept(now node.Now, at reading.Second, batches []packed.Batch) {
 	second := w.second(at)
 	if second == nil && at > w.closed && w.seat.End() == 0 {
@@ -331,7 +341,8 @@ func (w *writer) accept(now node.Now, at reading.Second, batches []packed.Batch)
 	}
 }
 
-// roomToSpellOut returns with how many more bytes of batches the open seconds of a period could still be sent to the spare uncompressed.
+// roomToSpellOut returns how many more bytes of batches the open seconds of a period may take. At a switch they are sent to the
+// spare uncompressed, and must then stay within pair.MaxStandaloneGrowth.
 func (w *writer) roomToSpellOut(at reading.Second) int {
 	room := pair.MaxStandaloneGrowth
 	for each, last := w.seat.ledger.Period(at); each <= last; each++ {
@@ -353,7 +364,7 @@ func (w *writer) advance(now node.Now) time.Duration {
 			w.closeEarly(now)
 		}
 	}
-	if w.toldLast != w.closedEarly { // The entries go to the backup first.
+	if w.toldLast != w.closedEarly { // tellLast waits for the next call, so that the entries go to the backup first.
 		wake = now.Mono
 	}
 	// On a machine that is short of CPU every batch is a little late, and a commit for each would make that worse.
@@ -374,18 +385,19 @@ func (w *writer) advance(now node.Now) time.Duration {
 	if mayCommit() {
 		wake = min(wake, w.extraCommitAt)
 	}
-	if len(w.pending) > 0 && w.isDurable(w.pending[0].index) { // It had nothing to log.
+	if len(w.pending) > 0 && w.isDurable(w.pending[0].index) { // The commit logged nothing new, so its acks are due already.
 		wake = now.Mono
 	}
 	return wake
 }
 
+// isDurable reports whether both disks have the log up to an index, in the present term.
 func (w *writer) isDurable(index uint64) bool {
 	return w.seat.Durable() != 0 && index <= w.seat.Durable()
 }
 
-// follow acts on what has become durable or final, and reports whether the writer goes on. A
-// writer that has replaced its backup does, since it has the same log in the next term.
+// follow sends the acks whose entries have become durable, and finishes the seconds whose seals have become final. It reports
+// false once the writer must stop. A writer that has replaced its own backup goes on, since it has the same log in the next term.
 func (w *writer) follow(now node.Now) bool {
 	s, seat := w.station, w.seat
 	if seat.Writing() && seat.Term() == w.term+1 {
@@ -427,7 +439,8 @@ func (w *writer) follow(now node.Now) bool {
 	return !seat.isOver() || len(w.pending) > 0
 }
 
-// noteCommit is told how long the oldest pending batch has taken to reach both disks.
+// noteCommit is told how long the oldest pending batch has taken to reach both disks. It adapts fullCommit to that speed, and
+// counts slow commits.
 func (w *writer) noteCommit(took time.Duration) {
 	large := w.pendingBytes > minQueue
 	if large {

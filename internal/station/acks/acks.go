@@ -13,7 +13,7 @@ import (
 type Origin struct {
 	Router string
 	ID     uint64
-	// Lent and Through are as in wire.ForwardedBatch.
+	// Lent and Through mark a batch that is another group's question about some readings. See wire.ForwardedBatch.
 	Lent    bool
 	Through reading.Second
 }
@@ -42,19 +42,19 @@ func (r *Replies) Others(to Origin, ack wire.Ack) {
 	reply.Others = append(reply.Others, ack)
 }
 
-// Return tells a router to find the group's leader, and to send the batch there.
+// Return sends a batch back: it tells the router to find the group's writer, and to send the batch there.
 func (r *Replies) Return(to Origin) {
 	reply := r.out.For(to.Router)
 	reply.Returned = append(reply.Returned, to.ID)
 }
 
-// NotLed tells a router to find a group's leader.
+// NotLed tells a router that this station is not a group's writer, so that the router looks for it.
 func (r *Replies) NotLed(router string, group city.StationID) {
 	reply := r.out.For(router)
 	reply.NotLed = append(reply.NotLed, group)
 }
 
-// Announce tells a router who leads a group.
+// Announce tells a router which station writes a group.
 func (r *Replies) Announce(router string, leader wire.Leader) {
 	reply := r.out.For(router)
 	reply.Leaders = append(reply.Leaders, leader)
@@ -68,5 +68,5 @@ func (r *Replies) Take(mayWait func(router string, m *wire.Acks) bool) []outbox.
 	return r.out.Take(mayWait)
 }
 
-// Waiting reports whether any are left.
+// Waiting reports whether any replies have yet to be taken.
 func (r *Replies) Waiting() bool { return len(r.out.Items) > 0 }

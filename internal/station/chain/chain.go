@@ -1,7 +1,8 @@
-// Package chain keeps the digests of the frames in a station's archive, as each epoch's hash chain.
+// Package chain keeps the digests of the frames in a station's frame store, as one hash chain for each epoch.
 //
-// The coordinators record only the head of a chain. Digests that lead to that head are as good as the head itself, wherever
-// they come from. So a station can fetch them from any other, and then check each frame that it is offered (file.go has the disk).
+// A link is the chain's head as of one second: the hash of the link before and that second's digest. The coordinators record only
+// one link of a chain. Digests that lead to a trusted link are as good as the link itself, wherever they come from. So a station
+// can fetch them from any other, and then check each frame that it is offered. file.go keeps the chains on disk.
 package chain
 
 import (
@@ -43,7 +44,7 @@ func (s Section) head() epoch.Link {
 	return link
 }
 
-// A held section lies within one multiple of sectionSeconds.
+// A held section is one that a Chain keeps, with its last link. It does not cross a multiple of sectionSeconds.
 type held struct {
 	Section
 	head epoch.Link
@@ -56,7 +57,8 @@ type Chain struct {
 	sections []*held // in order, and disjoint
 }
 
-// Add notes the digest of the second after a link.
+// Add notes the digest of the second after a link, and replaces any other digest of that second. It is durable after the next
+// Sync.
 func (c *Chain) Add(previous epoch.Link, digest epoch.Hash) {
 	if known, ok := c.At(previous.Second + 1); ok && known == digest {
 		return
@@ -68,7 +70,8 @@ func (c *Chain) Add(previous epoch.Link, digest epoch.Hash) {
 func (c *Chain) put(previous epoch.Link, digest epoch.Hash) {
 	second := previous.Second + 1
 	at, found := c.search(second)
-	if found { // the newer word replaces the rest of that section
+	// The new digest replaces the old one, and the later digests of that section, which followed from it.
+	if found {
 		s := c.sections[at]
 		s.Section = s.through(second - 1)
 		if len(s.Digests) == 0 {
@@ -98,7 +101,7 @@ func (c *Chain) search(second reading.Second) (int, bool) {
 	})
 }
 
-// At returns the digest that it has for a second, which may be false.
+// At returns the digest that the chain has for a second. Nothing has verified it: use Digest for that.
 func (c *Chain) At(second reading.Second) (epoch.Hash, bool) {
 	at, found := c.search(second)
 	if !found {
@@ -107,7 +110,7 @@ func (c *Chain) At(second reading.Second) (epoch.Hash, bool) {
 	return c.sections[at].Digests[second-c.sections[at].Base.Second-1], true
 }
 
-// All yields what At would, in order.
+// All yields every second's unverified digest, in order.
 func (c *Chain) All(yield func(reading.Second, epoch.Hash) bool) {
 	for _, s := range c.sections {
 		for i, digest := range s.Digests {
@@ -144,8 +147,8 @@ func (c *Chain) Newest() epoch.Link {
 	return c.sections[len(c.sections)-1].head
 }
 
-// Back follows the chain from a trusted link towards a second. It returns the oldest link that it can reach, which is before that
-// second if it gets there.
+// Back follows the chain backwards from a trusted link towards a second, and returns the oldest link that it can verify. That
+// link is before the second if all the digests from the second on are there and true.
 func (c *Chain) Back(trusted epoch.Link, second reading.Second) epoch.Link {
 	for trusted.Second >= second {
 		at, found := c.search(trusted.Second)
@@ -169,24 +172,24 @@ func (c *Chain) Digest(trusted epoch.Link, second reading.Second) (epoch.Hash, b
 	return c.At(second)
 }
 
-// Before returns as many as limit digests that lead to a link, for a station that lacks them.
+// Before returns about limit digests that lead to a link, or as many as the chain has, for a station that lacks them.
 func (c *Chain) Before(link epoch.Link, limit int) Section {
 	section := Section{Base: c.Back(link, link.Second-reading.Second(limit))}
-	for before := section.Base.Second; before < link.Second; before++ { // The link is a peer's, and may have the greatest second.
+	for before := section.Base.Second; before < link.Second; before++ { // The link is a peer's, and may have the greatest possible second, so the loop must not pass it.
 		digest, _ := c.At(before + 1)
 		section.Digests = append(section.Digests, digest)
 	}
 	return section
 }
 
-// Fill takes digests from another station, and reports whether they lead to a trusted link.
+// Fill adds digests from another station if they lead to a trusted link, and reports whether they do.
 func (c *Chain) Fill(trusted epoch.Link, section Section) bool {
 	if len(section.Digests) == 0 || section.head() != trusted {
 		return false
 	}
 	link := section.Base
 	for _, digest := range section.Digests {
-		c.put(link, digest) // even a digest that the chain has, since the link before it may be false
+		c.put(link, digest) // Even a digest that the chain has is put again, since the link before it may have been false.
 		c.store.unsaved.add(c.id, link, digest)
 		link = link.Next(digest)
 	}

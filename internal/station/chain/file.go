@@ -122,7 +122,8 @@ func Open(folder disk.Folder, env node.Env) (*Store, error) {
 		}
 		f := &file{number: number, newest: map[city.StationID]reading.Second{}}
 		s.files = append(s.files, f)
-		// The last process may have died between a write and its sync, and Add takes what is here as saved.
+		// The last process may have died between a write and its sync, and Add does not write again a digest that the chain has.
+		// So the newest file is synced now, or else its digests count as unsaved.
 		durable := i < len(names)-1 || s.syncFile(name) == nil
 		b, _ := disk.ReadFile(folder, name)
 		for r, rest, ok := cutRow(b); ok; r, rest, ok = cutRow(rest) {
@@ -168,7 +169,8 @@ func (s *Store) Sync(done func(node.Now, error)) { s.waiters = append(s.waiters,
 // DiskError is why the last write failed, or nil.
 func (s *Store) DiskError() error { return s.err }
 
-// SyncedThrough lowers to until none of a group's digests of the seconds from from to to waits for the disk.
+// SyncedThrough returns the last second, up to to, such that none of a group's digests from from through that second is waiting
+// to be written. It does not check that the store has them.
 func (s *Store) SyncedThrough(group city.StationID, from, to reading.Second) reading.Second {
 	for _, r := range slices.Concat(s.saving, s.unsaved) {
 		if r.id.Group == group && r.last() >= from {
@@ -199,7 +201,7 @@ func (s *Store) Advance(now node.Now, expired func(city.StationID, reading.Secon
 	var err error
 	s.env.Background(func() {
 		for _, name := range old {
-			_ = s.folder.Remove(name) // or it expires again after the next start
+			_ = s.folder.Remove(name) // If this fails, the file expires again after the next start.
 		}
 		if len(b) > 0 {
 			err = s.write(name, at, b)
@@ -207,7 +209,8 @@ func (s *Store) Advance(now node.Now, expired func(city.StationID, reading.Secon
 	}, func(now node.Now) {
 		f.size += int64(len(b))
 		if err != nil {
-			f.until = 0 // A later sync of this file would say nothing of these bytes.
+			// The next write begins a new file, since a later sync of this one would say nothing of these bytes.
+			f.until = 0
 			s.unsaved = append(s.saving, s.unsaved...)
 		}
 		s.busy, s.saving, s.err = false, nil, err
@@ -254,7 +257,7 @@ func (s *Store) write(name string, at int64, b []byte) error {
 		err = f.Sync()
 	}
 	if err != nil {
-		_ = f.Truncate(at) // or the next process would find them in the cache, and take them as saved
+		_ = f.Truncate(at) // Otherwise the next process would find the bytes in the cache, and take them as saved.
 	}
 	if err = errors.Join(err, f.Close()); at == 0 {
 		err = cmp.Or(err, s.folder.Sync())

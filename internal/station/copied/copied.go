@@ -1,6 +1,7 @@
 // Package copied keeps the seconds of a log that a station has copied from another member, until they pass the resend horizon.
+// With them a station that has lost its disk can again tell resends which readings were saved (station/logcopy.go).
 //
-// Each has a file, which is named for its group and its second. That holds the entries in CBOR, and then their xxHash.
+// Each second has a file, which is named for its group and the second. The file holds the entries in CBOR, and then their xxHash.
 package copied
 
 import (
@@ -33,7 +34,7 @@ type Store struct {
 	held   map[key]bool
 }
 
-// Open removes the files that are damaged or were never finished.
+// Open finds the seconds in a folder, and removes the files that are damaged or were never finished.
 func Open(folder disk.Folder, env node.Env) (*Store, error) {
 	s := &Store{folder, env, map[key]bool{}}
 	names, err := folder.List()
@@ -46,7 +47,7 @@ func Open(folder disk.Folder, env node.Env) (*Store, error) {
 		if _, intact := s.read(k); intact && name == k.name() {
 			s.held[k] = true
 		} else {
-			_ = folder.Remove(name) // or after the next start
+			_ = folder.Remove(name) // If this fails, the next start tries again.
 		}
 	}
 	return s, nil
@@ -57,7 +58,7 @@ func (s *Store) Has(group city.StationID, second reading.Second) bool {
 	return s.held[key{group, second}]
 }
 
-// HasAny reports whether any of a group's is.
+// HasAny reports whether any second of a group is on the disk.
 func (s *Store) HasAny(group city.StationID) bool {
 	for k := range s.held {
 		if k.group == group {
@@ -72,9 +73,9 @@ func (s *Store) Write(group city.StationID, second reading.Second, entries [][]b
 	k := key{group, second}
 	var err error
 	s.env.Background(func() {
-		b, _ := cbor.Marshal(entries) // They are only bytes.
+		b, _ := cbor.Marshal(entries) // Marshalling bytes cannot fail.
 		if err = disk.WriteFile(s.folder, k.name(), binary.LittleEndian.AppendUint64(b, xxhash.Sum64(b))); err != nil {
-			_, _ = s.folder.Remove(k.name()+".new"), s.folder.Remove(k.name()) // They name vehicles.
+			_, _ = s.folder.Remove(k.name()+".new"), s.folder.Remove(k.name()) // Nothing may be left behind, since entries name vehicles.
 		}
 	}, func(now node.Now) {
 		if err == nil {
@@ -124,7 +125,7 @@ func (s *Store) Forget(before reading.Second) {
 	slices.Sort(names)
 	s.env.Background(func() {
 		for _, name := range names {
-			_ = s.folder.Remove(name) // or after the next start
+			_ = s.folder.Remove(name) // If this fails, the file goes after the next start.
 		}
 	}, func(node.Now) {})
 }

@@ -1,11 +1,12 @@
 // Package delivery sends a station's frames to the mergers that subscribe to them.
 //
-// A group's leader hands it each frame twice: as a speculative frame, and when the frame is final. A merger that
-// has the first is sent only a confirmation of the second.
+// A group's writer hands it each frame twice: as a speculative frame, and when the frame is final. A merger that has the first is
+// sent only a confirmation of the second.
 //
 // Mergers acknowledge frames, and a group has only a send window of them on its way to each (window.go). While that is full,
-// speculative frames are skipped and final ones wait here, for a while. A merger fetches those that it never gets.
-// A merger is told when frames keep having to wait, and then subscribes to a smaller form.
+// speculative frames are skipped and final ones wait here, for a while. A merger fetches those that it never gets. A window has
+// run out if a frame in it has waited too long for its acknowledgement. A merger is told when that keeps happening, and then
+// subscribes to a smaller form.
 //
 // Plain frames go to each merger. Packed ones cross the link once, to one merger of a pair, which relays them (subscribers.go).
 package delivery
@@ -43,7 +44,7 @@ type Config struct {
 	Log     *slog.Logger
 	CPUTime func() time.Duration // optional; it lets packing be given up when it takes too long
 
-	Delivered, Undelivered prometheus.Counter // bytes of frames, and frames
+	Delivered, Undelivered prometheus.Counter // count the bytes of frames that were sent, and the frames that were dropped unsent
 }
 
 // A Sender delivers the frames of all the groups that one station leads.
@@ -57,9 +58,9 @@ type Sender struct {
 // A group is what has been sent of one group's frames, and what is still to be.
 type group struct {
 	id      city.StationID
-	number  uint64             // of the last frame that was sent
+	number  uint64             // the number of the last frame that was sent
 	windows map[string]*window // by merger
-	relay   string             // the partner that its packed frames go to, once it has proved the quicker
+	relay   string             // the merger that relays the group's packed frames, once its link has proved the quicker
 
 	speculative []byte
 	packed      packings            // the packed forms of the speculative frame
@@ -83,7 +84,7 @@ type final struct {
 // A sending is one time that a final frame was sent.
 type sending struct {
 	route
-	number uint64 // whose acknowledgement shows that it has arrived
+	number uint64 // the frame's number, whose acknowledgement shows that it has arrived
 	at     time.Duration
 }
 
@@ -165,7 +166,8 @@ func (s *Sender) Speculate(now node.Now, id city.StationID, plain []byte) {
 	}
 }
 
-// TakeCompressed returns what frame.Compress makes of a frame, if that was sent so as the speculative one, and otherwise nil.
+// TakeCompressed returns the compressed form of a frame, if the same frame was compressed in order to be sent as the speculative
+// one, and otherwise nil. That saves compressing it again for the store. It frees the packed forms.
 func (s *Sender) TakeCompressed(id city.StationID, plain []byte) (compressed []byte) {
 	g := s.group(id)
 	for subscription, packed := range g.packed {
@@ -177,7 +179,8 @@ func (s *Sender) TakeCompressed(id city.StationID, plain []byte) (compressed []b
 	return compressed
 }
 
-// Stamp says how far a pair's log is on both disks. It goes with the frames that are delivered next, so that a merger can show an old copy of the log.
+// Stamp says how far a pair's log is on both disks. The stamp goes with the frames that are delivered next. If the epoch is later
+// closed from disks alone, a merger's stamp can show that a disk holds an old copy of the log.
 func (s *Sender) Stamp(id city.StationID, stamp epoch.Stamp) { s.group(id).stamp = stamp }
 
 // Deliver sends a group's final frame, with the reason why it is late, if it is.
@@ -313,7 +316,7 @@ func (s *Sender) confirmation(g *group, f *final, r route) *wire.ConfirmFrame {
 	if added.plain != nil {
 		m.More = added.packed.of(s.packer, added.plain, formOfMore(sent))
 	}
-	// Panes are as small for all the readings as for a few of them.
+	// The added readings may take more bytes than a whole frame of panes, whose size hardly depends on its readings.
 	if sent.form == view.Panes && len(m.More) > sent.size {
 		return nil
 	}
@@ -322,9 +325,9 @@ func (s *Sender) confirmation(g *group, f *final, r route) *wire.ConfirmFrame {
 
 // A difference is what a frame has beyond the speculative one.
 type difference struct {
-	of     *byte  // the frame's first
-	plain  []byte // nil if they are the same
-	ok     bool   // as from form.Difference
+	of     *byte  // the first byte of the frame, whose address tells whether this difference is of it
+	plain  []byte // the added readings, as a frame; nil if the two frames are the same
+	ok     bool   // false if the frame cannot be described as an addition, and must be sent whole
 	packed packings
 }
 
@@ -338,12 +341,13 @@ func (g *group) differenceOf(plain []byte) *difference {
 	return g.added
 }
 
+// formOfMore returns the form in which added readings are sent: that of the speculative frame, but never panes.
 func formOfMore(sent sentCopy) route {
 	return route{GroupSubscription: wire.GroupSubscription{Form: min(sent.form, view.Compact)}}
 }
 
-// Prepare does ahead what it can of the work of Deliver, for a frame of the second of the last speculative one.
-// With tell, the mergers that take plain frames are sent what it adds.
+// Prepare works out ahead how a frame differs from the last speculative one, which must be of the same second, so that Deliver is
+// quick. With tell, the mergers that take plain frames are also sent the added readings at once.
 func (s *Sender) Prepare(id city.StationID, plain []byte, tell bool) {
 	g := s.group(id)
 	_, second, _ := frame.Peek(plain)

@@ -67,7 +67,8 @@ type route struct {
 
 func (r route) serves(merger string) bool { return merger == r.to || merger == r.relayTo }
 
-// wishes returns the route that each subscriber to a group asks for. Only packed frames are worth relaying.
+// wishes returns the route that each subscriber to a group asks for, with its offer to relay. Only packed frames are worth
+// relaying.
 func (s *Sender) wishes(now node.Now, id city.StationID) (wishes []route) {
 	for _, sub := range s.subscribers {
 		i := slices.IndexFunc(sub.Groups, func(g wire.GroupSubscription) bool { return g.Group == id })
@@ -106,7 +107,8 @@ func (s *Sender) routes(now node.Now, g *group) (routes []route) {
 	return routes
 }
 
-// choose returns the route through one of two partners, in the smaller of their forms. At first each has half of the groups.
+// choose returns the route through one of two partners, in the smaller of their forms. Until one has proved quicker, each relays
+// half of the groups.
 func (g *group) choose(a, b route) route {
 	if g.relay == b.to || g.relay != a.to && g.id%2 == 1 {
 		a, b = b, a

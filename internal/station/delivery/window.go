@@ -53,7 +53,8 @@ func (w *window) noteShortage(now node.Now) bool {
 	return w.shortages >= persistentAfter
 }
 
-// HeldUp says that the station has not run for some time. Acknowledgements may have waited in its sockets, so that time is not the links'.
+// HeldUp says that the station has not run for some time. Acknowledgements may have waited in its sockets meanwhile, so that time
+// does not count towards a window running out.
 func (s *Sender) HeldUp(span time.Duration) {
 	for _, g := range s.groups {
 		for _, w := range g.windows {

@@ -12,9 +12,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A second has one first frame, and a chain of digests says which frame it is. So it does not matter who sends a first frame. No
-// chain covers a later frame, which is therefore taken only where there is none yet, and only from a station that could have made
-// it. A station that has left the group may have been stolen since, so it is asked only after the members.
+// This file decides which frames from other stations are believed. A second has one first frame, and the chain of digests says
+// which, so it does not matter who sends that frame. No chain covers a later frame of 0.9.0. Such a frame is therefore taken only
+// where there is none yet, and only from a station that could have made it. A station that has left the group may have been
+// stolen since, so it is asked only after the members.
 
 // A Chain knows the digests of the groups' frames.
 type Chain interface {
@@ -26,15 +27,15 @@ type Chain interface {
 	Sync(done func(node.Now, error))
 }
 
-// A Proof is what the chain says of a second.
+// A Proof says whether the chain can tell a second's true frame. If it is Known, the chain has the second's digest.
 type Proof uint8
 
 const (
 	Known      Proof = iota
 	NoFrame          // the second has none
-	Unprovable       // it is in doubt
+	Unprovable       // the second is in doubt, or the station has no way to learn its digest
 	Fetching         // the station expects to learn its digest
-	Unchained        // it has no digest, and may have several frames
+	Unchained        // no chain covers the second, since an earlier release made its frames; it may have several
 	DigestLost       // no member has its digest, so a frame is true if both other members offer it
 )
 
@@ -44,7 +45,9 @@ type offer struct {
 	digest [sha256.Size]byte
 }
 
-// wants reports whether a frame of a second may be missing, and could be checked. If it could not, that is noted in the task.
+// wants reports whether a repair should fetch a second's frame: the store may lack it, and could check it. It returns the digest
+// and the proof to check it by. If a missing frame cannot be checked, wants notes that in the task, so that the peer is not told
+// that all its frames were copied.
 func (st *Store) wants(task *repairTask, second reading.Second) (digest [sha256.Size]byte, proof Proof, ok bool) {
 	has := st.Has(task.series, second)
 	if task.series.Delay > 0 {
@@ -56,7 +59,7 @@ func (st *Store) wants(task *repairTask, second reading.Second) (digest [sha256.
 		return digest, proof, st.Believes(task.peer, task.series.Group, second)
 	case has:
 	case proof == Unprovable:
-		task.handoffID = 0 // The peer may still be needed.
+		task.handoffID = 0 // The peer may have the only copy, so its hand-off is not acknowledged.
 	case proof == DigestLost:
 		task.handoffID = 0
 		return digest, proof, !task.unproved && st.indexFor(task.series).offers[second].peer != task.peer
@@ -66,7 +69,8 @@ func (st *Store) wants(task *repairTask, second reading.Second) (digest [sha256.
 	return digest, proof, proof == Known && !has
 }
 
-// Believes reports whether a station has a seat in a group, or had a part in it in some second or later.
+// Believes reports whether a station's word is taken for a frame that no chain covers: the station is a member of the group, or
+// had a part in it in the given second or later.
 func (st *Store) Believes(name string, group city.StationID, second reading.Second) bool {
 	row := st.view.Groups[group]
 	id, isStation := city.StationNamed(name)
@@ -74,6 +78,7 @@ func (st *Store) Believes(name string, group city.StationID, second reading.Seco
 		slices.ContainsFunc(row.Epochs, func(e epoch.Epoch) bool { return e.Seat(id) >= 0 && (e.End == 0 && !e.Closed || second < e.End) }))
 }
 
+// hasSeat reports whether the named station is a present member of a group.
 func (st *Store) hasSeat(name string, group city.StationID) bool {
 	return slices.ContainsFunc(st.view.Groups[group].Members, named(name))
 }
@@ -92,7 +97,7 @@ func (st *Store) wantsAny(task *repairTask, from, to reading.Second) bool {
 	return false
 }
 
-// take keeps a frame from a repair, if it is wanted and true.
+// take keeps a frame from a repair, if it is wanted and can be shown to be true.
 func (st *Store) take(now node.Now, task *repairTask, b []byte) {
 	series, second, ok := st.kind.Peek(b)
 	if !ok || series != task.series {
@@ -107,7 +112,7 @@ func (st *Store) take(now node.Now, task *repairTask, b []byte) {
 	case !ok:
 	case proof == Known:
 		ok = digest == wanted
-	case proof == DigestLost && !st.hasSeat(task.peer, series.Group): // A former member that is just back has yet to send the chain.
+	case proof == DigestLost && !st.hasSeat(task.peer, series.Group): // A former member's word alone is not enough. If it is just back, it may yet send the digests.
 		ok, task.unproved = false, true
 	case proof == DigestLost:
 		ok = st.indexFor(series).isSecondOffer(second, offer{task.peer, digest})
@@ -180,7 +185,8 @@ func (st *Store) Advertise(group city.StationID) {
 // Hurry has the next Advance send the digests that are due.
 func (st *Store) Hurry() { st.maintenanceAt = 0 }
 
-// SyncedThrough returns the last second up to which the disk has a frame of each second from from on. It looks no further than to.
+// SyncedThrough returns the last second up to which the disk has an intact frame of every second, beginning with from. It looks
+// no further than to, and returns from-1 if the first is missing.
 func (st *Store) SyncedThrough(series Series, from, to reading.Second) reading.Second {
 	through := from - 1
 	if idx := st.index(series); idx != nil {

@@ -10,14 +10,18 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// An age is the second by which one group's frames expire. A seal is the word of two clocks, which may share a machine, and
-// says nothing about other groups. So an age moves on with the station's monotonic clock, but never beyond the present.
-// When the group's own seals leap ahead, it follows them only once the frames from before the leap have had their time.
+// This file removes the frames that have passed the retention. A clock that leaps ahead must not make good frames expire, so each
+// series has its own cautious idea of the present, its age.
+
+// An age is the second that counts as the present for the expiry of one series. The newest seal cannot serve: it is the word of
+// only two clocks, which may share a machine, and says nothing about other groups. So an age moves on with the station's
+// monotonic clock, but not beyond the newest second that the store has. When the group's own seals leap ahead, the age follows
+// them only once the frames from before the leap have been kept for their full time.
 type age struct {
 	second reading.Second // 0 until the group has a frame
 	at     time.Duration  // when it was last moved on; 0 if never
 	behind reading.Second // for how long the group's seals have been far ahead
-	leapTo reading.Second // their newest when that began
+	leapTo reading.Second // the newest seal when they first were
 }
 
 // kept is for how many seconds frames are kept.
@@ -26,7 +30,7 @@ func (st *Store) kept() reading.Second {
 	return needed + margin
 }
 
-// oldest returns the first second of a group that has not expired at some age.
+// oldest returns a group's first second that has not expired, if the series' age is at the given second.
 func (st *Store) oldest(group city.StationID, age reading.Second) reading.Second {
 	oldest := age - st.kept()
 	if st.Needed != nil {
@@ -48,24 +52,27 @@ func (st *Store) Expired(group city.StationID, second reading.Second) bool {
 	return second < st.Oldest(Series{Group: group})
 }
 
-// oldestCompared is the first second of a group that its digests may cover. They cannot span a leap.
+// oldestCompared returns the first second that a series' digests may cover. It goes by the newest frame even if the age lags
+// behind a leap, since the digests of all the seconds in between would be too many.
 func (st *Store) oldestCompared(idx *seriesIndex) reading.Second {
 	return st.oldest(idx.series.Group, max(idx.age.second, idx.newest))
 }
 
-// Wanted returns the first second of a series that is worth copying, given the oldest that is kept. Those that expire within some margin are not,
-// since stations differ a little on when they do. But frames that are held for the store do not expire.
+// Wanted returns a group's first second that is worth copying, given the oldest that is kept. Frames that will expire within
+// margin seconds are not, since stations differ a little on when frames expire. But frames that are held for history or the
+// archive do not expire, and are always wanted.
 func (st *Store) Wanted(group city.StationID, oldest, margin reading.Second) reading.Second {
 	return min(oldest+margin, st.HeldFrom(group))
 }
 
-// resumeAges sets the ages so that no frame expires at a start, which may follow a leap.
+// resumeAges sets the ages at a start, so that no frame expires at once. The newest frames may be from after a leap.
 func (st *Store) resumeAges() {
 	for _, idx := range st.indexes {
 		idx.age.second = min(idx.newest, idx.entries[0].second+st.kept())
 	}
 }
 
+// moveAgeOn advances a series' age by the time that has passed, and lets it follow the seals as far as it may.
 func (st *Store) moveAgeOn(now node.Now, idx *seriesIndex) {
 	age := &idx.age
 	if age.second == 0 {
@@ -93,6 +100,7 @@ func (st *Store) moveAgeOn(now node.Now, idx *seriesIndex) {
 	}
 }
 
+// expire drops the expired frames from the indexes, and removes the segments that have no others.
 func (st *Store) expire(now node.Now) {
 	st.measureRoom()
 	st.noteStarvation(now)

@@ -8,18 +8,20 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// If a group's members die in turn, their substitutes may have nobody to copy from, and agree that there is nothing to copy.
-// So a frame that a member lacks is not lost until the member has copied from every station that had a part in the group
-// in that second or later, or those stations are forgotten or banned. Until then the member is no full copy.
+// If a group's members die in turn, their substitutes may have nobody to copy from, and agree among themselves that there is
+// nothing to copy. So a member does not take a frame that it lacks for lost until it has copied from every station that had a
+// part in the group in that second or later, or those stations are forgotten or banned. Until then the member does not count as a
+// full copy.
 
 // formers is what a member knows of the stations that have left a group.
 type formers struct {
-	copied map[string]finishedEpochs // by station: what its digests covered when all its frames were last fetched
+	copied map[string]finishedEpochs // by station: the epochs that it had finished when all its frames were last fetched
 	sought reading.Second            // a due second that a merger has asked for in vain, or 0
 	askNow bool
 }
 
-// finishedEpochs are the epochs of which a station has made all the frames that it will make.
+// finishedEpochs are the epochs of which a station has made all the frames that it will make: those up to newest, with some
+// exceptions.
 type finishedEpochs struct {
 	newest uint32
 	except []uint32
@@ -67,7 +69,7 @@ func (st *Store) HasGaps(group city.StationID) bool {
 	return idx != nil && len(st.mayFillGaps(idx)) > 0
 }
 
-// mayFillGaps is mayHave for the first frames of closed epochs that a member lacks.
+// mayFillGaps returns the former members that may have first frames of closed epochs which this member lacks.
 func (st *Store) mayFillGaps(idx *seriesIndex) []city.StationID {
 	group := idx.series.Group
 	if idx.series.Delay != 0 || !st.isMember(group) {
@@ -83,7 +85,8 @@ func (st *Store) mayFillGaps(idx *seriesIndex) []city.StationID {
 	return nil
 }
 
-// mayHave returns the former members that may have the frame of a due second. Mergers themselves ask the members of epochs that are not closed.
+// mayHave returns the former members that may have the frame of a due second, and whose frames have not been copied yet. It
+// counts only closed epochs, since mergers themselves ask the members of the others.
 func (st *Store) mayHave(idx *seriesIndex, due reading.Second) (stations []city.StationID) {
 	row, second := st.view.Groups[idx.series.Group], due
 	if idx.series.Delay > 0 {
@@ -129,7 +132,7 @@ func (st *Store) askFormers(idx *seriesIndex) {
 	}
 }
 
-// noteCopied records a finished task.
+// noteCopied records that all of a peer's frames have been fetched, unless one had to be refused for lack of a digest.
 func (f *formers) noteCopied(task *repairTask) {
 	if f.copied == nil {
 		f.copied = map[string]finishedEpochs{}

@@ -13,7 +13,9 @@ import (
 
 // A handoff tracks which members have copied this station's frames of one group.
 type handoff struct {
-	id    uint64            // the sum of the checksums of all frames ever indexed, which expiry does not change
+	// id stands for the set of frames that this station has. It is the sum of the checksums of all frames ever indexed, so expiry
+	// does not change it.
+	id    uint64
 	acked map[string]uint64 // the id that each member has last acknowledged
 
 	unanswered bool // no member has replied to the last digests
@@ -30,7 +32,8 @@ func (st *Store) PendingHandoffs() int {
 	return len(slices.Compact(groups))
 }
 
-// Unheard reports whether the station has frames to hand off, and no member of any of those groups replies.
+// Unheard reports whether the station has frames to hand off, and no member of any of those groups replies. The station may then
+// be cut off from its peers.
 func (st *Store) Unheard() bool {
 	isAnswered := func(idx *seriesIndex) bool { return st.handoffPending(idx) && !idx.handoff.unanswered }
 	return slices.ContainsFunc(st.indexes, st.handoffPending) && !slices.ContainsFunc(st.indexes, isAnswered)
@@ -45,7 +48,9 @@ func (st *Store) handoffPending(idx *seriesIndex) bool {
 	return false
 }
 
-// handsOff reports whether an operator waits for a hand-off, or the coordinators for a sign that the station reaches its peers.
+// handsOff reports whether a pending hand-off is urgent, so that its digests are sent every second. It is if an operator is
+// draining the station, or if the last digests got no reply: the coordinators then wait for a sign that the station reaches its
+// peers.
 func (st *Store) handsOff(idx *seriesIndex) bool {
 	return st.handoffPending(idx) && (st.view.Nodes[st.self.Name()].Draining || idx.handoff.unanswered)
 }

@@ -9,8 +9,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 )
 
-// Frames outlive the retention, however full the disk is, until the view says that the history store has what is made of them. The exceptions are frames
-// whose readings are in the archive, since history's bins can be made from the archive too, and frames that may show only idle time.
+// History's bins and the archive are made from frames, so a frame that expired too soon would leave a hole in them for good.
+// Frames are therefore held beyond the retention, however full the disk is, until the view says that the history store has what
+// is made of them. There are two exceptions. A nearly full disk drops frames whose readings are in the archive, since bins can be
+// made from the archive too. And frames that may show only idle time are not held.
 
 // HeldFrom returns the due second from which a group's frames are kept whatever their age.
 func (st *Store) HeldFrom(group city.StationID) reading.Second {
@@ -25,6 +27,8 @@ func (st *Store) HeldFrom(group city.StationID) reading.Second {
 	return min(cluster.ArchiveHold(group), history)
 }
 
+// checkRoom is for a disk that is nearly full while frames are held beyond the retention. It releases the frames that only
+// history waits for and that the archive has, and sets full if the oldest segment is still held.
 func (st *Store) checkRoom() {
 	st.full = false
 	expired := st.present() - st.kept()
@@ -42,5 +46,6 @@ func (st *Store) checkRoom() {
 	})
 }
 
-// Full reports whether the disk is nearly full while frames wait for the store beyond the retention. The station then sheds new readings.
+// Full reports whether the disk is nearly full of frames that are held for history or the archive. The station then sheds new
+// readings, rather than lose those frames.
 func (st *Store) Full() bool { return st.full }

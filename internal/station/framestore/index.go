@@ -9,7 +9,7 @@ import (
 
 // An entry says where one frame is. It takes 40 bytes and holds no pointer.
 type entry struct {
-	second reading.Second // when it was due
+	second reading.Second // its due second
 	sum    uint64
 	// storedSum is the checksum of the compressed frame, which spares decompressing it to find damage. After a restart it is 0 until the first read.
 	storedSum uint64
@@ -39,8 +39,8 @@ type seriesIndex struct {
 	series        Series
 	entries       []entry                  // in order of second
 	newest        reading.Second           // the newest second that is known to be sealed
-	copiedThrough reading.Second           // the station has all that some other member had up to here
-	offers        map[reading.Second]offer // of frames whose digests are lost
+	copiedThrough reading.Second           // up to this second, the station has all the frames that some other member had
+	offers        map[reading.Second]offer // by second: one member's offer of a frame whose digest is lost
 	age           age
 	digestTimer   digestTimer
 	handoff       handoff
@@ -89,7 +89,7 @@ func (idx *seriesIndex) sums(from, to reading.Second) []uint64 {
 	return sums
 }
 
-// digest adds up what sums would return.
+// digest returns the sum of the checksums of the intact frames in a range, by which two stores compare that range.
 func (idx *seriesIndex) digest(from, to reading.Second) (digest uint64) {
 	for _, e := range idx.between(from, to) {
 		if !e.damaged {

@@ -10,8 +10,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A Series is a group's frames, its arrivals, or the later frames that 0.9.0 made for one grace. Those are kept under their due seconds,
-// so all series of a group grow and expire together. Each is repaired and handed off by itself.
+// A Series is a group's frames, its arrivals, or the later frames that 0.9.0 made for one grace. Later frames are kept under
+// their due seconds, so that all series of a group grow and expire together. Each series is repaired and handed off by itself.
 type Series = wire.Series
 
 func compareSeries(a, b Series) int {
@@ -37,7 +37,7 @@ type Kind interface {
 // as long as the retention is still there when it has been backfilled.
 const Margin = 120
 
-// Frames are the first frames and the later ones.
+// Frames is the Kind of the store of frames.
 var Frames Kind = frames{}
 
 type frames struct{}

@@ -28,7 +28,7 @@ func (st *Store) mayTakeInherited(task *repairTask, encoded []byte) bool {
 	case f.Second > idx.copiedThrough:
 		task.unchecked = true
 		return false
-	case held == 0 || task.gap == f.Second: // The frames of one second are taken together, since one may amend another.
+	case held == 0 || task.gap == f.Second: // All frames of a second that was missing are taken together, since one may amend another.
 		task.gap = f.Second
 		return true
 	}

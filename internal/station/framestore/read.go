@@ -13,13 +13,16 @@ import (
 	"github.com/gridline/gridline/internal/platform/highwater"
 )
 
+// This file reads frames from the disk, for a reply, for a scrub or for the station itself. Every read checks each frame, and a
+// damaged frame is left out and marked for repair.
+
 // chunkBytes is about the most that is read in one call.
 const chunkBytes = 128 << 10
 
 // The approximate CPU times to read and check a kilobyte of compressed frames, and to decompress a kilobyte.
 const workPerStoredKB, workPerKB = 200 * time.Nanosecond, 500 * time.Nanosecond
 
-// An item is a frame to be read. Reading sets its entry's damaged if it cannot be.
+// An item is a frame to be read. A read that fails sets damaged in this copy of its entry, and noteDamage later tells the index.
 type item struct {
 	entry
 	bytes []byte // if it is not on disk yet
@@ -54,12 +57,15 @@ type buffers struct {
 
 var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
 
+// release gives the job's buffers back to the pool, unless they have grown far beyond what is usually needed.
 func (j *readJob) release() {
 	if !j.use.Oversized(len(j.chunk)+len(j.encoded)+len(j.reply)+chunkBytes, cap(j.chunk)+cap(j.encoded)+cap(j.reply), 64) {
 		bufferPool.Put(j.buffers)
 	}
 }
 
+// run reads the items in order, until the reply or the work reaches its limit at the end of a second. It then lowers through to
+// that second.
 func (j *readJob) run(folder disk.Folder) {
 	j.buffers = bufferPool.Get().(*buffers)
 	j.reply = j.reply[:0]
@@ -130,7 +136,8 @@ func (j *readJob) read(folder disk.Folder, items []item) []byte {
 	return j.chunk
 }
 
-// take adds an intact frame to the reply. If that moves the buffer, earlier frames stay intact where they were.
+// take adds an intact frame to the reply, in the form and with the cells that were asked for. If that moves the buffer, earlier
+// frames stay valid where they were.
 func (j *readJob) take(stored []byte) {
 	start := len(j.reply)
 	switch {
@@ -180,10 +187,11 @@ func (r Read) Run() [][]byte {
 	return r.job.frames
 }
 
-// Release is Finish for a read that has found all its frames intact. It can run in the background.
+// Release ends the use of the frames like Finish, but reports no damage. So it can run in the background.
 func (r Read) Release() { r.job.release() }
 
-// Finish ends the use of those frames, and has any that were damaged repaired.
+// Finish ends the use of the frames that Run returned, and has any that were damaged repaired. It must be called from the
+// station's logic.
 func (r Read) Finish() {
 	r.job.release()
 	r.store.noteDamage(r.series, r.job)

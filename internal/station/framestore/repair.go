@@ -12,6 +12,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
+// This file is anti-entropy between the stores of a group. Each store sends the members its digests, one for each span of
+// seconds. A member that finds a span different asks the sender for the frames that it lacks there, and checks them against the
+// chain (chained.go).
+
 const (
 	// Digests are sent at once after a change of members or the discovery of damage, and then at doubling intervals up to maxDigestInterval.
 	maxDigestInterval = 32 * time.Second
@@ -44,16 +48,17 @@ type repairState struct {
 
 // A repairTask is what remains to be fetched from one peer, according to one message of digests.
 type repairTask struct {
-	peer       string
-	series     Series
-	handoffID  uint64         // not 0 if the peer wants a wire.HandoffAck
-	through    reading.Second // the last second that the digests cover
-	final      bool           // the peer had finished with every epoch that was closed
-	round      int            // of the startupRepair, when the digests came
-	unchecked  bool           // it has passed over frames that could not be checked yet
-	unproved   bool           // it was sent a frame whose digest no member has
-	epochs     finishedEpochs // the peer's
-	gap        reading.Second // the last from before an upgrade that it has filled
+	peer      string
+	series    Series
+	handoffID uint64         // not 0 if the peer wants a wire.HandoffAck
+	through   reading.Second // the last second that the digests cover
+	final     bool           // the digests are final, by areFinal
+	round     int            // the startupRepair's round when the digests came
+	// the task has passed over frames that could not be checked yet, and so does not count as finished
+	unchecked  bool
+	unproved   bool           // the peer, a former member, has sent a frame whose digest no member has
+	epochs     finishedEpochs // the epochs that the peer had finished
+	gap        reading.Second // the last second from before an upgrade that was missing, and that this task has filled
 	mismatches []mismatch     // oldest first, and done from the end: new queries want the newest frames
 }
 
@@ -61,9 +66,11 @@ type repairTask struct {
 type mismatch struct {
 	from, to reading.Second
 	digest   uint64
-	next     reading.Second // the first that has not been asked for
+	next     reading.Second // the first second that has not been asked for
 }
 
+// sendDigests sends each series' digests to the group's members if they are due, or are urgent for a hand-off or after a start.
+// With Ask, the members reply with their own.
 func (st *Store) sendDigests(now node.Now) {
 	for _, idx := range st.indexes {
 		timer := &idx.digestTimer
@@ -97,6 +104,7 @@ func (st *Store) sendDigests(now node.Now) {
 	}
 }
 
+// digests returns the message that describes this station's frames of a series, and says which epochs it has finished.
 func (st *Store) digests(idx *seriesIndex) *wire.FrameDigests {
 	m := &wire.FrameDigests{Series: idx.series, To: idx.newest, Restored: idx.startupRepair.member && st.GroupRestored(idx.series.Group) == nil && st.votes(idx.series.Group)}
 	if st.isMember(idx.series.Group) && idx.newest > st.newest-recentSeconds {
@@ -125,12 +133,14 @@ func (st *Store) digests(idx *seriesIndex) *wire.FrameDigests {
 	return m
 }
 
+// receiveDigests replies with this station's digests if it is asked to. If the station is a member, it also starts a task to
+// fetch what the sender has and it lacks.
 func (st *Store) receiveDigests(from string, m *wire.FrameDigests) {
 	if idx := st.index(m.Series); idx != nil && m.Ask {
 		reply := st.digests(idx)
-		reply.Restored = reply.Restored && !slices.ContainsFunc(st.mayFillGaps(idx), named(from)) // Its disk must stay until it is copied.
+		reply.Restored = reply.Restored && !slices.ContainsFunc(st.mayFillGaps(idx), named(from)) // A former member whose frames are still needed must not be told that its disk can go.
 		st.env.Send(from, reply)
-	} else if m.Ask && !st.isMember(m.Group) && st.hasSeat(from, m.Group) { // A member must learn that a former one has nothing.
+	} else if m.Ask && !st.isMember(m.Group) && st.hasSeat(from, m.Group) { // The member waits to hear from this former member, even if it has no frames.
 		st.env.Send(from, st.digests(&seriesIndex{series: m.Series}))
 	}
 	if !st.isMember(m.Group) {
@@ -147,7 +157,7 @@ func (st *Store) receiveDigests(from string, m *wire.FrameDigests) {
 	task.epochs = finishedEpochs{m.Epoch, m.Unfinished}
 	for i, digest := range m.Digests {
 		first := m.From + reading.Second(i*wire.DigestSpan)
-		last := min(first+wire.DigestSpan-1, m.To, math.MaxInt64-1) // so that a loop can pass it
+		last := min(first+wire.DigestSpan-1, m.To, math.MaxInt64-1) // The last bound keeps a loop over these seconds from overflowing.
 		if digest != 0 && last >= st.oldestCompared(idx) && digest != idx.digest(first, last) {
 			task.mismatches = append(task.mismatches, mismatch{first, last, digest, first})
 		}
@@ -185,7 +195,8 @@ func (st *Store) repair(now node.Now) time.Duration {
 		if st.writes.queuedBytes > maxWriteBytes {
 			return never // the disk is behind, and the end of a write wakes the logic
 		}
-		if silent := st.repairs.tasks[0].peer; st.repairs.asking { // Each of its other tasks would cost a timeout too.
+		// The last request has timed out. Each of that peer's other tasks would cost a timeout too, so all are dropped.
+		if silent := st.repairs.tasks[0].peer; st.repairs.asking {
 			st.repairs.asking = false
 			st.repairs.tasks = slices.DeleteFunc(st.repairs.tasks, func(task *repairTask) bool { return task.peer == silent })
 			continue
@@ -216,7 +227,8 @@ func (st *Store) ask(task *repairTask) bool {
 	return false
 }
 
-// finishTask is called when the station has every frame that the peer's digests covered.
+// finishTask is called when nothing is left to fetch from a peer. Unless some frames could not be checked, the peer then counts
+// as copied, for a hand-off and for the station's health.
 func (st *Store) finishTask(task *repairTask) {
 	if task.unchecked {
 		return

@@ -8,21 +8,22 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A station that starts cannot tell what its disk has lost, and the log brings back only the last minute. An
-// operator who replaces disks one at a time must wait until the older frames are back too, or the last copy is lost
-// with the third disk. So the station is not healthy until it has finished a repair from each other member.
-// That counts only if the member had made the last frames of every closed epoch, and once the frames and their digests are synced here.
+// A station that starts cannot tell what its disk has lost, and the log brings back only the last minute. An operator who
+// replaces disks one at a time must wait until the older frames are back too, or the last copy is lost with the third disk. So
+// the station is not healthy until it has finished a repair from each other member. A repair counts only if that member had made
+// the last frames of every closed epoch, and only once the frames and their digests are synced here. The same goes for a station
+// that becomes a member of a group.
 //
-// The same goes for a station that is given a seat. And a change of disks usually takes so long that substitutes have the
-// station's seats when it returns. It is then not healthy until each member of those groups says that it has the frames,
-// and votes. Until then the group may have only two voters, and the operator must not stop either. A station that loses a seat
-// in which it did not vote waits in the same way. One that did vote keeps its vote until the substitute has caught up.
+// A change of disks usually takes so long that substitutes have the station's seats when it returns. The station is then not
+// healthy until each member of those groups says that it has the frames, and votes, that is, takes part in a running epoch. Until
+// then the group may have only two voters, and the operator must not stop either. A station that loses a seat in which it did not
+// vote waits in the same way. One that did vote keeps its vote until the substitute has caught up.
 
 // A startupRepair tracks with which members a group's frames have been compared since the station started, or became a member.
 type startupRepair struct {
 	due      bool
 	member   bool
-	round    int      // how often it has begun again
+	round    int      // how often the comparison has begun again; a task from an earlier round does not count
 	compared []string // the stations whose frames are all on this station's disk; if this station is no member, the members that have said that they are restored
 
 	postponed []*repairTask // repairs from former members, which wait until all present members are compared
@@ -32,7 +33,8 @@ func (r *startupRepair) postpone(task *repairTask) {
 	r.postponed = append(slices.DeleteFunc(r.postponed, func(o *repairTask) bool { return o.peer == task.peer }), task)
 }
 
-// Restored says which frames the station may be missing, or which member of a former group it waits for, or returns nil.
+// Restored returns nil once the station has compared its frames with the members of all its groups. Otherwise the error says from
+// whom it is still copying, or for which member of a former group it waits.
 func (st *Store) Restored() error {
 	for _, idx := range st.indexes {
 		if err := st.GroupRestored(idx.series.Group); err != nil {
@@ -111,8 +113,8 @@ func (st *Store) indexesFor(group city.StationID) (indexes []*seriesIndex) {
 
 func (st *Store) votes(group city.StationID) bool { return st.Votes == nil || st.Votes(group) }
 
-// awaited names a station that may have frames which this station lacks. If this station has no
-// seat in the group, it names a member that may lack some of this station's frames.
+// awaited names a station with which a series has yet to be compared, and reports false if there is none. For a member, that is a
+// station that may have frames which this one lacks. For a former member, it is a member that has not said that it is restored.
 func (st *Store) awaited(idx *seriesIndex) (string, bool) {
 	r := &idx.startupRepair
 	if !r.due || !r.member && st.view.Nodes[st.self.Name()].Draining {
@@ -129,7 +131,7 @@ func (st *Store) awaited(idx *seriesIndex) (string, bool) {
 	return "", false
 }
 
-// awaitedMember names a member that has yet to be compared, or is empty.
+// awaitedMember names a member that has yet to be compared, or returns "".
 func (st *Store) awaitedMember(idx *seriesIndex) string {
 	for _, member := range st.view.Groups[idx.series.Group].Members {
 		if r := &idx.startupRepair; r.due && member != st.self && !slices.Contains(r.compared, member.Name()) {
@@ -139,8 +141,9 @@ func (st *Store) awaitedMember(idx *seriesIndex) string {
 	return ""
 }
 
-// CompareAgain has the station wait for the other members anew, since it may have missed the last seconds of an epoch that is now at rest.
-// It waits for the excepted ones only if it already did.
+// CompareAgain makes the station unhealthy until it has compared a group's frames with the other members anew, since it may have
+// missed the last seconds of an epoch that is now at rest. It waits for the stations in except only if it was waiting for them
+// already.
 func (st *Store) CompareAgain(group city.StationID, except []city.StationID) {
 	for _, idx := range st.indexesFor(group) {
 		r := &idx.startupRepair
@@ -165,14 +168,15 @@ func (st *Store) noteCompared(task *repairTask) {
 	}
 	switch {
 	case !task.final || !r.due || slices.Contains(r.compared, task.peer):
-	case st.repaired == 0: // What the station makes itself is synced when it finishes an epoch.
+	case st.repaired == 0: // Nothing was fetched, so nothing needs a sync. The frames that the station makes itself are synced when it finishes an epoch.
 		note()
 	default:
 		st.whenSynced(note)
 	}
 }
 
-// whenSynced calls then once all frames and their digests are durable. If the disk fails or is far behind it does not, and a later comparison tries again.
+// whenSynced calls then once all frames and their digests are durable. If the sync fails, or too many are waiting, then is never
+// called, and a later comparison tries again.
 func (st *Store) whenSynced(then func()) {
 	if st.repairs.syncing >= maxRepairTasks {
 		return
@@ -188,6 +192,7 @@ func (st *Store) whenSynced(then func()) {
 	})
 }
 
+// stopAwaiting counts a peer as compared. Once all members are, the postponed repairs from former members begin.
 func (st *Store) stopAwaiting(idx *seriesIndex, peer string) {
 	if r := &idx.startupRepair; r.due && !slices.Contains(r.compared, peer) {
 		r.compared = append(r.compared, peer)

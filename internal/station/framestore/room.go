@@ -8,21 +8,23 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A group with two full disks seals nothing. No frame then ages, no bin of history ends, and no log can be cut, so nothing makes room again.
-// Stations therefore shed readings before that point, and frames age by the monotonic clock on a disk that has filled all the same.
+// A group with two full disks seals nothing. Then no frame expires, no bin of history ends and no log can be cut, so nothing
+// would ever make room again. Stations therefore shed readings before that point. And on a disk that has filled all the same,
+// frames expire by the monotonic clock, without new seals.
 
-// ShortOfRoom reports whether the disk is about to fill: after the frames that wait, under a quarter of it is left, and under 256 MB.
+// ShortOfRoom reports whether the disk is about to fill: once the queued frames are written, less than a quarter of it will be
+// free, and less than 256 MB.
 func (st *Store) ShortOfRoom() bool { return st.shortOfRoom }
 
 func (st *Store) measureRoom() {
-	const enough = 256 << 20 // for the seconds until the stations shed, at any rate that they can take
+	const enough = 256 << 20 // lasts for the seconds until the stations shed, at any rate that they can take
 	free, total := disk.Space(st.folder)
 	st.shortOfRoom = total > 0 && free-int64(st.writes.queuedBytes) < min(total/4, enough)
 }
 
 // starvation counts the time in which a nearly full disk has had no new frame.
 type starvation struct {
-	newest reading.Second // the store's, when it last moved
+	newest reading.Second // the store's newest second, when that last changed
 	since  time.Duration  // when that was, or when the disk last had room
 	until  reading.Second // the newest seal plus the time since then
 }
@@ -38,5 +40,6 @@ func (st *Store) noteStarvation(now node.Now) {
 	s.until = st.present() + reading.Second(passed)
 }
 
-// present is the second beyond which no age moves.
+// present returns the second beyond which the ages of frames do not move: the newest that the store has, plus any time for which
+// a nearly full disk has had no new frame.
 func (st *Store) present() reading.Second { return max(st.newest, st.starvation.until) }

@@ -16,11 +16,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 )
 
-// A segment file is a sequence of compressed frames, each after its size and the checksum of the frame itself.
-// A finished one ends
-// with a footer: a row for each frame, the number of rows, and a checksum of both. The footer
-// only saves reading the whole file at the start. It is written after the frames are durable,
-// so it never lists bytes that a power loss took.
+// A segment file is a sequence of compressed frames, each after its size and the checksum of the uncompressed frame. A finished
+// segment ends with a footer: a row for each frame, the number of rows, and a checksum of the rows and that number. The footer
+// only saves reading the whole file at the start. It is written after the frames are durable, so it never lists bytes that a
+// power loss took.
 //
 // The format's version is in the file's name, where a flipped bit cannot change it.
 const (
@@ -115,8 +114,8 @@ func (s *openSegment) finish() {
 	s.file.Close()
 }
 
-// abandon gives up after a failed append. What a failed sync left behind can
-// look intact for as long as it is cached, so it must not be found at the next start.
+// abandon closes the segment after a failed append, and cuts off what was not synced. Those bytes can look intact for as long as
+// they are cached, and the next start must not take them for durable.
 func (s *openSegment) abandon(folder disk.Folder) {
 	_ = s.file.Truncate(s.size)
 	s.file.Close()

@@ -13,6 +13,9 @@ import (
 	"github.com/gridline/gridline/internal/quantile/form"
 )
 
+// This file answers mergers' fetches and other stations' repair requests, one read at a time. It also scrubs: it reads all frames
+// in turn, to find damage while other copies still exist.
+
 const (
 	// A request is dropped when this many are ahead of it, or when it has waited this long. Its sender will ask again.
 	maxRequests    = 256
@@ -48,7 +51,7 @@ type request struct {
 	except   []uint64         // sorted checksums of the frames to leave out
 	packing  *packing         // nil for plain frames
 	maxBytes int              // 0 if the peer sets no limit
-	live     bool             // for the newest few seconds, and so not throttled
+	live     bool             // the request is for the newest few seconds, and so is not throttled
 	reply    func(*readJob) wire.Message
 	expires  time.Duration
 }
@@ -169,6 +172,7 @@ func (st *Store) prepareRead(r request) *readJob {
 	return job
 }
 
+// finish sends a read's reply and charges it to the throttle, or queues the rest of a scrub.
 func (st *Store) finish(now node.Now, r request, job *readJob) {
 	defer job.release()
 	if r.peer != "" {
@@ -184,6 +188,8 @@ func (st *Store) finish(now node.Now, r request, job *readJob) {
 	st.noteDamage(r.series, job)
 }
 
+// noteDamage marks in the index the frames that a read could not get, so that they count as missing and are repaired. It skips an
+// entry that has been written elsewhere meanwhile.
 func (st *Store) noteDamage(series Series, job *readJob) {
 	for _, it := range job.items {
 		e := st.find(key{series, it.second, it.sum})

@@ -21,6 +21,20 @@
 // Frames expire when both the seals and this station's monotonic clock say so, since either may be wrong (expiry.go).
 //
 // A station with a late_s has a second store, for what arrived in each second. All that is said of frames holds for that too (kind.go).
+//
+// # Words
+//
+//   - A series is what one store keeps for one group: its frames, or its arrivals (kind.go).
+//   - A first frame is a second's ordinary frame. A later frame is one that release 0.9.0 made for each further grace of a
+//     second. It is kept under its due second, which is its own second plus its delay. For a first frame the two are the same.
+//   - "Digest" has two senses. The chain's digest is the SHA-256 that proves one frame. The digests that stores send each other
+//     are sums of the checksums of a span of frames, and only show where two stores differ.
+//   - A member is a station that is in a group now. A former member has left, and may still have frames that the members lack. A
+//     hand-off is the copying of those frames to the members.
+//   - An epoch has rested if it gets no more frames, or was resumed. A station has finished it once it has synced every frame
+//     that it can make of it.
+//   - A hold keeps frames beyond the retention, until history and the archive have what they need of them.
+//   - A leap is a sudden step ahead of the clocks by which seconds are sealed.
 package framestore
 
 import (
@@ -48,14 +62,16 @@ const (
 
 // A Store is part of a station's node.Logic, and may be called only from it.
 type Store struct {
-	// CPUTime, if set, limits and paces the packing of old frames.
+	// CPUTime, if set, is the clock by which the work of packing fetched frames into a smaller form is limited and paced.
 	CPUTime func() time.Duration
-	// Needed, if set, returns the second from which a group's arrivals outlive their time.
-	// The others then expire even if no further second is sealed, since they name vehicles.
+	// Needed, if set, returns the second from which a group's contents are kept even though they have expired. It is set for the
+	// store of arrivals. Those name vehicles, so with it, earlier seconds expire by the clock even if no further second is
+	// sealed.
 	Needed func(group city.StationID) reading.Second
 	// Votes, if set, reports whether the station is a member of one of a group's running epochs.
 	Votes func(group city.StationID) bool
-	// WillMake, if set, reports whether the station is going to make any of a series' frames that are due in some seconds.
+	// WillMake, if set, reports whether the station is about to make or copy a frame of a series that is due in some seconds. A
+	// fetch that finds nothing is then answered with "not yet", so that the merger does not take the frames for lost.
 	WillMake func(series Series, from, through reading.Second) bool
 	// Finished, if set, reports whether the station has synced every frame that it can make of a closed epoch.
 	Finished func(*epoch.Epoch) bool
@@ -67,15 +83,16 @@ type Store struct {
 	env    node.Env
 	self   city.StationID
 	view   *view.View
-	graces []schedule.Grace // of 0.9.0, while the view has its epochs
+	graces []schedule.Grace // the later graces of 0.9.0, while the view has that release's epochs
 
-	indexes       []*seriesIndex // in order of series
-	segments      []segment      // the segments that are no longer written to, oldest first
-	newest        reading.Second
-	shortOfRoom   bool // as Store.ShortOfRoom
-	starvation    starvation
-	full          bool           // as Store.Full
-	noRoomBefore  reading.Second // earlier frames are not held for history
+	indexes     []*seriesIndex // in order of series
+	segments    []segment      // the segments that are no longer written to, oldest first
+	newest      reading.Second
+	shortOfRoom bool // as Store.ShortOfRoom
+	starvation  starvation
+	full        bool // as Store.Full
+	// Once the disk has been nearly full, the frames before this second are no longer held for history (see HeldFrom).
+	noRoomBefore  reading.Second
 	maintenanceAt time.Duration
 	repaired      int
 	compressed    []byte // the memory in which the last frame was compressed
@@ -113,8 +130,8 @@ func Open(kind Kind, folder disk.Folder, env node.Env, self city.StationID, v *v
 	return st, nil
 }
 
-// Add keeps an encoded frame. Adding a frame again is harmless.
-// It reports whether the frame was needed.
+// Add keeps an encoded frame, which becomes durable with the next write. It reports false if the store has that frame already, or
+// the frame has expired.
 func (st *Store) Add(now node.Now, b []byte) bool { return st.AddCompressed(now, b, nil) }
 
 // AddCompressed is Add for a frame of which the caller may have the compressed form, which the store then keeps.
@@ -149,7 +166,8 @@ func (st *Store) Compress(b []byte) []byte {
 	return slices.Clone(st.compressed)
 }
 
-// Receive handles m, and reports true, if it is a wire.FetchRequest or a message between stores about one of its series.
+// Receive handles a merger's fetch, or a message from another store, and reports true. It reports false for any other message,
+// and for one about a series that this store does not keep.
 func (st *Store) Receive(now node.Now, from string, m wire.Message) bool {
 	if m, ok := m.(interface{ About() Series }); ok && !st.keeps(m.About()) {
 		return false
@@ -216,7 +234,7 @@ func (st *Store) Stats() Stats {
 	return stats
 }
 
-// delays names a group's series.
+// delays returns the Delay of each series that the store keeps for a group.
 func (st *Store) delays(group city.StationID) []reading.Second {
 	return st.kind.Delays(st.view.City.Schedule, st.oldDelays(group))
 }

@@ -17,7 +17,7 @@ const (
 type throttle struct {
 	uplink      float64       // bytes a second; 0 for no limit
 	cores       float64       // 0 for no limit
-	nextReplyAt time.Duration // when those cores will have made up for the replies so far
+	nextReplyAt time.Duration // when the next reply may be sent, so that the replies so far keep to those limits
 }
 
 // Limit sets the bytes a second and the cores that replies may take. Zero, as at first, is no limit.

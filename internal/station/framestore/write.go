@@ -18,7 +18,7 @@ const (
 	writeBytes    = 512 << 10
 	writeDelay    = 30 * time.Second
 	minWriteDelay = 4 * time.Second
-	// maxWriteBytes keeps one sync of the store from holding up the log's syncs for long.
+	// maxWriteBytes bounds one write, so that its sync does not hold up the log's syncs for long.
 	maxWriteBytes = 8 << 20
 	writeRetry    = time.Second
 
@@ -26,8 +26,8 @@ const (
 	segmentBytes  = 32 << 20
 	minSegmentAge = 30 * time.Second
 
-	// The station stops when this much waits for a disk that has taken nothing for this long.
-	// That loses nothing, because its log has not been cut.
+	// The station stops when more than maxQueuedBytes wait for a disk that has taken nothing for maxStall. That loses nothing,
+	// because the log of those seconds has not been cut.
 	maxQueuedBytes = 256 << 20
 	maxStall       = time.Minute
 )
@@ -38,13 +38,13 @@ type writeState struct {
 	queuedBytes int
 	unwritten   map[key][]byte
 	waitingFrom time.Duration // when the queue began, or last moved
-	written     int           // frames, since the start
+	written     int           // how many frames have been written since the start
 	waiters     []waiter
 
 	active         *openSegment // nil during a write, which has it to itself
 	activeUntil    time.Duration
 	lastSegment    uint32
-	damagedSegment uint32 // the newest segment in which damage was found
+	damagedSegment uint32 // the newest segment in which damage was found, which gets no more frames
 	busy           bool
 	writeErr       error
 	retryAt        time.Duration
@@ -55,7 +55,7 @@ type queued struct {
 	bytes []byte
 }
 
-// A waiter is told when a number of frames have been written.
+// A waiter is a call of Sync. It is answered once writeState.written has reached its count.
 type waiter struct {
 	written int
 	done    func(node.Now, error)
@@ -130,6 +130,7 @@ func (st *Store) nextFrames() []queued {
 	return frames
 }
 
+// wrote takes the result of a write. After a failure the frames stay queued, and every waiter gets the error.
 func (st *Store) wrote(now node.Now, w *writeJob) {
 	st.writes.busy = false
 	st.writes.active = w.active
@@ -177,7 +178,7 @@ func (w *writeJob) run(folder disk.Folder) {
 			return
 		}
 	}
-	// A file is never synced again after a failure, which a later success would say nothing about.
+	// After a failure the segment is given up. A later sync of the same file could succeed without saving the bytes that failed.
 	if w.records, w.err = w.active.append(w.frames); w.err != nil {
 		w.active.abandon(folder)
 		w.closed = append(w.closed, describe(w.active.number, w.active.records))

@@ -1,7 +1,10 @@
-// Package kept is a router's queue on disk for the readings that it has answered with unknown, and has yet to forward.
+// Package kept is a router's queue on disk for the readings that it has answered with unknown, and has yet to forward. Their
+// sender may never send them again, so the router goes on trying. Nothing was promised for them, so the queue may lose readings,
+// as when the disk is nearly full.
 //
-// The readings are in lots. Each lot is a file that is named for its number, and has rows of readings and then their xxHash. A lot is written anew
-// as it grows, and removed once none of its readings waits. So after a restart some readings are forwarded again, as repeats.
+// The readings are in lots. Each lot is a file that is named for its number, and has rows of readings and then their xxHash. A
+// lot is written anew as it grows, and removed once none of its readings waits. So after a restart some readings are forwarded
+// again, as repeats.
 package kept
 
 import (
@@ -67,7 +70,7 @@ type Lot struct {
 	size    int    // its readings
 	waiting int    // how many of its readings are not done
 	written int    // how many of its readings the disk has been given
-	rows    []byte // while it can grow, or is not written
+	rows    []byte // its rows, while it can grow or has yet to be written
 	kind
 	fullAt time.Duration
 }
@@ -82,7 +85,7 @@ func (l *Lot) name() string { return fmt.Sprintf(nameFormat, l.number, 1+l.tags)
 
 func (l *Lot) rowSize() int { return plainRowSize + tagSize*l.tags }
 
-// Done says that one of its readings need not be handed on any more.
+// Done says that one of the lot's readings need not be forwarded any more. The file is removed once that is so of all.
 func (l *Lot) Done() { l.waiting-- }
 
 // A Store is part of a station's node.Logic.
@@ -112,7 +115,7 @@ func Open(folder disk.Folder, env node.Env) (*Store, error) {
 		}
 		l.size = s.rowsIn(name, l.rowSize())
 		if name != l.name() || l.size <= 0 || l.size > LotSize {
-			_ = folder.Remove(name) // or after the next start
+			_ = folder.Remove(name) // If this fails, the next start tries again.
 			continue
 		}
 		l.waiting, l.written = l.size, l.size
@@ -132,7 +135,8 @@ func (s *Store) rowsIn(name string, rowSize int) int {
 	return int(size-sumSize) / rowSize
 }
 
-// Add returns the lot that has taken a reading, or nil if there is no room. Unless the router has it in memory, Advance gives it back later.
+// Add puts a reading in a lot, and returns the lot, or nil if there is no room. inMemory says that the router also holds the
+// reading. Otherwise Advance hands it to the router once that has room.
 func (s *Store) Add(now node.Now, r Reading, inMemory bool) *Lot {
 	if s.size >= MaxReadings || s.unwritten >= maxUnwritten {
 		return nil
@@ -158,8 +162,9 @@ func (s *Store) OnlyOnDisk() (n int) {
 	return n
 }
 
-// Advance starts to write what is new and to remove what is done. If there is room for so many readings, it also reads the oldest lot
-// that is only on disk, and gives take the readings that are intact and the number of the others.
+// Advance starts to write the lots that have grown, and to remove those that are done. room is how many more readings the router
+// can hold. If that is a whole lot, Advance also reads the oldest lot that is only on disk, and gives take its readings, with the
+// number that could not be read.
 func (s *Store) Advance(now node.Now, room int, take func(_ node.Now, _ *Lot, _ []Reading, lost int)) {
 	if s.busy || len(s.lots) == 0 {
 		return
@@ -175,7 +180,7 @@ func (s *Store) Advance(now node.Now, room int, take func(_ node.Now, _ *Lot, _ 
 		switch {
 		case l.waiting == 0:
 			s.size -= l.size
-			work = append(work, func() { _ = s.folder.Remove(l.name()) }) // or after the next start
+			work = append(work, func() { _ = s.folder.Remove(l.name()) }) // If this fails, the next process forwards repeats.
 		case l.written < l.size:
 			work = append(work, s.writer(l))
 		}
@@ -209,17 +214,18 @@ func (s *Store) Advance(now node.Now, room int, take func(_ node.Now, _ *Lot, _ 
 	})
 }
 
-// writer returns the work of writing a lot as it is now. If that fails, or the logs may need the room, the file stays as it was.
+// writer returns the work of writing a lot as it is now. If the write fails, or the disk is so full that the logs may need the
+// room, the file stays as it was.
 func (s *Store) writer(l *Lot) func() {
 	rows := slices.Clip(l.rows)
 	return func() {
 		if !disk.NearlyFull(s.folder) && disk.WriteFile(s.folder, l.name(), le.AppendUint64(rows, xxhash.Sum64(rows))) != nil {
-			_ = s.folder.Remove(l.name() + ".new") // It names vehicles.
+			_ = s.folder.Remove(l.name() + ".new") // Nothing may be left behind, since rows name vehicles.
 		}
 	}
 }
 
-// read returns nothing of a file that is damaged.
+// read returns a lot's readings, or none if its file is damaged.
 func (s *Store) read(l *Lot) (readings []Reading) {
 	b, err := disk.ReadFile(s.folder, l.name())
 	end := len(b) - sumSize

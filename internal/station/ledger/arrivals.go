@@ -32,7 +32,7 @@ const (
 	lengthSize         = 4
 )
 
-// Arrivals returns their encoding, or nil in an epoch without a late_s.
+// Arrivals returns the second's encoded arrivals, or nil in an epoch without a late_s.
 func (s *Second) Arrivals() []byte {
 	if len(s.group.later) == 0 {
 		return nil
@@ -41,7 +41,8 @@ func (s *Second) Arrivals() []byte {
 	return (&Arrivals{Group: s.group.id, Second: s.At, Entries: s.arrived, frameDigest: s.digest}).encode()
 }
 
-// ArrivalsOf returns the encoding of a second's arrivals, given its frame, that frame's digest without the trailer, and the entries that any member has. It checks nothing.
+// ArrivalsOf encodes a second's arrivals from its frame and a member's entries, without replaying them. bare is the frame's
+// digest without the trailer. It checks nothing, so the caller must compare the result's digest with the second's.
 func ArrivalsOf(encodedFrame []byte, bare epoch.Hash, entries [][]byte) []byte {
 	a := Arrivals{frameDigest: bare}
 	a.Group, a.Second, _ = frame.Peek(encodedFrame)
@@ -65,7 +66,8 @@ func (a *Arrivals) encode() []byte {
 	return b
 }
 
-// noteArrived takes each entry, and hashes it at once so that the seal need not wait for the hashing.
+// noteArrived adds an entry to the second's arrivals, if there is a late_s. It hashes the entry at once, so that the seal need
+// not wait for the hashing.
 func (s *Second) noteArrived(entry []byte) {
 	if len(s.group.later) == 0 {
 		return
@@ -80,7 +82,7 @@ func (s *Second) noteArrived(entry []byte) {
 
 func (s *Second) hasTrailer() bool { return len(s.group.later) > 0 || s.term != 0 }
 
-// trailer returns the hash with which the frame is kept: that of the arrivals, or without a late_s that of the term.
+// trailer returns the hash that is stored after the frame: that of the arrivals, or without a late_s that of the term (term.go).
 func (s *Second) trailer() epoch.Hash {
 	if len(s.group.later) == 0 {
 		return sha256.Sum256(le.AppendUint32(nil, s.term))
@@ -91,7 +93,7 @@ func (s *Second) trailer() epoch.Hash {
 	return epoch.Hash(s.arrivedHash.Sum(nil))
 }
 
-// KeptFrame returns the frame as stations keep it, which has the second's digest. It is valid until the second changes.
+// KeptFrame returns the frame as stations store it, with any trailer. It is valid until the second changes.
 func (s *Second) KeptFrame() []byte {
 	if !s.hasTrailer() {
 		return s.Frame()

@@ -43,7 +43,8 @@ func (s *Second) Delayed() saved.Readings { return s.delayed.readings }
 // Punctual returns the second's own readings, repeats included.
 func (s *Second) Punctual() saved.Readings { return s.readings }
 
-// homeSlotsIn has all slots of the cells that the group is home to in the second, lent or not.
+// homeSlotsIn returns, for each place of a block, all slots if the group is the cell's home in the second, lent or not, and
+// otherwise none.
 func (s *Second) homeSlotsIn(block packed.Block) *[packed.BlockCells]reading.Slots {
 	if slots := s.homes.slots[block]; slots != nil {
 		return slots
@@ -57,8 +58,8 @@ func (s *Second) HomeCellsIn(block packed.Block) func(place uint8) bool {
 	return func(place uint8) bool { return slots[place] != 0 }
 }
 
-// AddDelayed logs delayed batches of a second, which have no repeats, and only valid readings of home cells. It keeps no batch,
-// and reports false if there is no room.
+// AddDelayed logs delayed batches as one entry of their second of arrival. The caller must have dropped all repeats, invalid
+// readings and readings outside the home cells. It keeps no batch, and reports false if there is no room.
 func (c *Coder) AddDelayed(s *Second, batches []packed.Batch, log Log) bool {
 	return c.log(s, delayed, batches, true, log)
 }
@@ -79,6 +80,7 @@ func (s *Second) addDelayed(batches []byte, known knowledge) error {
 	return nil
 }
 
+// couldAcceptDelayed reports whether an honest writer could have logged a delayed batch in this second.
 func (s *Second) couldAcceptDelayed(b packed.Batch) bool {
 	if !b.Delayed() || b.Second() != s.At || len(s.group.later) == 0 || b.Owned(s.homeSlotsIn(b.Block())) < b.Len() {
 		return false

@@ -43,8 +43,8 @@ func codedStream(entry []byte) stream { return stream(slices.Index(codedKinds[:]
 
 const minEntrySize = 2
 
-// cutSpelled returns the entry that a writer has made, and its batches if they were spelled out for a new backup.
-// So both members have the same arrivals.
+// cutSpelled splits a spelled entry into the coded entry that the writer made, and the batches that it stands for. Any other
+// entry is returned as it is. A spelled entry keeps the original so that a new backup hashes the same arrivals as the writer.
 func cutSpelled(entry []byte) (original, batches []byte) {
 	if len(entry) == 0 || entry[0] != spelledEntry {
 		return entry, nil
@@ -52,9 +52,9 @@ func cutSpelled(entry []byte) (original, batches []byte) {
 	return cutEntry(entry[1:])
 }
 
-// The same vehicles report every second, so a dictionary of them halves the bytes of a reading. A second's first coded
-// entry goes on with the dictionary as the coded entries of an earlier second have left it, and from then on that second gets
-// only plain ones. So no second depends on a later one, and a sealed second stays readable whatever becomes of the open ones.
+// The same vehicles report every second, so a dictionary of them halves the bytes of a reading. A second's first coded entry
+// continues the dictionary from where the coded entries of an earlier second have left it. From then on, that earlier second gets
+// only plain entries. So no second depends on a later one, and a sealed second stays readable whatever becomes of the open ones.
 //
 // The dictionary is emptied at the start of each period, and the log is read back and cut in whole periods.
 
@@ -68,21 +68,23 @@ const maxChainBytes = 16 << 20
 // maxSecondBytes bounds a second's batches, so that a false entry cannot take a station's memory.
 const maxSecondBytes = 128 << 20
 
-// maxCodedEntries likewise bounds its time, since each may move the whole dictionary. A second's further entries are plain.
+// maxCodedEntries bounds the time to decode a second, since each coded entry may walk the whole dictionary. A second's further
+// entries are plain.
 const maxCodedEntries = 256
 
-// Period returns the first and last of the seconds that share a dictionary with one. Vehicles' ids stay on disk up
-// to that much beyond the resend horizon. Groups take turns, since the first second costs twice the bytes.
+// Period returns the first and last second of the period that contains at. Logs are cut in whole periods, so vehicles' ids stay
+// on disk for up to a period beyond the resend horizon. Groups' periods are staggered, since a period's first second costs twice
+// the bytes.
 func (g *Group) Period(at reading.Second) (first, last reading.Second) {
 	length := reading.Second(min(max(g.city.ResendHorizonS/5, 2), MaxPeriod))
 	first = at - (at+reading.Second(uint32(g.id)))%length
 	return first, first + length - 1
 }
 
-// A Log appends an entry to a second's, and keeps it. It reports false if it has no room.
+// A Log appends an entry to a second in the pair's log, and keeps the entry's memory. It reports false if the log has no room.
 type Log func(at reading.Second, entry []byte) bool
 
-// log appends an entry to the second's.
+// log appends an entry to the log and to the second's arrivals. It reports false if the log has no room.
 func (s *Second) log(log Log, entry []byte) bool {
 	ok := log(s.At, entry)
 	if ok {
@@ -96,8 +98,8 @@ type Coder struct {
 	group   *Group
 	streams [streams]struct {
 		encoder *packed.Encoder
-		at      reading.Second // it codes no earlier second
-		chain   int            // the bytes of the batches since it was emptied
+		at      reading.Second // the second that the dictionary has reached; earlier seconds get plain entries
+		chain   int            // the bytes of the batches since the dictionary was emptied
 		begun   bool           // that second has an entry of this dictionary
 	}
 }
@@ -112,9 +114,12 @@ func (g *Group) NewCoder(first reading.Second) *Coder {
 	return c
 }
 
-// Accept logs those readings of some checked batches of a second that the group can save, as one entry. It keeps no batch.
-// A batch's statuses are nil if all its readings were saved, and hold once the log is durable. It reports false if there is no room.
-// The dictionary is not moved on beyond the present second, since most readings would then have to do without it.
+// Accept logs, as one entry, those readings of some checked batches of a second that the group can save. It keeps no batch, and
+// reports false if there is no room. A batch's statuses are nil if all its readings were saved. They may be sent only once the
+// log is durable.
+//
+// A second after present gets a plain entry. Coding it would move the dictionary on, and the present second, which has most of
+// the readings, would have to do without.
 func (c *Coder) Accept(s *Second, batches []packed.Batch, present reading.Second, log Log) (statuses [][]reading.Status, ok bool) {
 	statuses, accepted := make([][]reading.Status, len(batches)), make([]packed.Batch, 0, len(batches))
 	for i, b := range batches {
@@ -129,7 +134,7 @@ func (c *Coder) Accept(s *Second, batches []packed.Batch, present reading.Second
 	return statuses, len(accepted) == 0 || c.log(s, punctual, accepted, s.At <= present, log)
 }
 
-// log logs batches that have been screened, as one entry.
+// log logs screened batches as one entry, coded if it can be, and adds them to the second. It reports false if there is no room.
 func (c *Coder) log(s *Second, of stream, batches []packed.Batch, mayCode bool, log Log) bool {
 	d, size, add := &c.streams[of], packed.DecodedSize(batches), s.add
 	if of == delayed {
@@ -152,7 +157,7 @@ func (c *Coder) log(s *Second, of stream, batches []packed.Batch, mayCode bool, 
 	entry, blocks := d.encoder.Append([]byte{codedKinds[of], byte(back)}, s.buffer(size), batches, s.readings.HasSorted)
 	d.at, d.begun = s.At, s.log(log, entry)
 	if !d.begun {
-		d.at++ // It has seen batches that the log lacks.
+		d.at++ // The dictionary has seen batches that the log lacks, so this second gets no more coded entries.
 		return false
 	}
 	s.codedEntries[of]++
@@ -181,13 +186,14 @@ func savedOf(b packed.Batch, statuses []reading.Status) packed.Batch {
 	return rest
 }
 
-// knowledge is what this process has found out about some batches.
+// knowledge says how far some batches are known to be acceptable. Those from the log are unchecked, since their writer may be
+// faulty.
 type knowledge uint8
 
 const (
 	unchecked knowledge = iota
 	screened
-	distinct // and as saved.Readings.AddSorted needs them
+	distinct // screened, and also without repeats and in order, as saved.Readings.AddSorted needs
 )
 
 // add keeps batches that lie end to end.
@@ -210,7 +216,8 @@ func (s *Second) add(batches []byte, known knowledge) error {
 	return nil
 }
 
-// couldAccept cannot tell who owned the slots of a ladder epoch's delayed readings.
+// couldAccept reports whether an honest writer could have logged a batch in this second's punctual stream. A ladder epoch's
+// delayed batches pass unchecked, since who owned their slots cannot be told here.
 func (s *Second) couldAccept(b packed.Batch) bool {
 	return b.Second() == s.At && (b.Delayed() && len(s.group.later) > 0 || !b.Delayed() && s.screen(b) == nil)
 }
@@ -289,7 +296,7 @@ func (r *Reader) batches(at reading.Second, of stream) (batches []packed.Batch, 
 	return batches, err
 }
 
-// Standalone returns entries that lead to the same second, and need no other's.
+// Standalone returns entries that lead to the same second, and can be decoded without any other second's.
 func (r *Reader) Standalone(at reading.Second) (entries [][]byte, err error) {
 	err = r.each(at, streams, func(kind byte, body []byte) error {
 		head := []byte{kind}
@@ -307,7 +314,8 @@ func (g *Group) ReplayAlone(at reading.Second, entries [][]byte) (*Second, error
 	return g.NewReader(func(reading.Second) [][]byte { return entries }).Replay(at)
 }
 
-// each passes on a second's entries, with the coded ones made plain. Unless only is streams, it leaves out the other stream's coded ones.
+// each calls take with the kind and body of each of a second's entries, and decodes the coded ones into plain ones. Unless only
+// is streams, it skips the coded entries of the other stream.
 func (r *Reader) each(at reading.Second, only stream, take func(kind byte, body []byte) error) error {
 	room, coded := maxSecondBytes, [streams]int{}
 	for i, entry := range r.entries(at) {
@@ -339,6 +347,8 @@ func (r *Reader) each(at reading.Second, only stream, take func(kind byte, body 
 	return nil
 }
 
+// decode returns the batches of a coded entry. For a second's first coded entry it may have to rebuild the dictionary, by
+// decoding the earlier seconds of the period.
 func (r *Reader) decode(at reading.Second, of stream, entry []byte, first bool, room int) ([]byte, error) {
 	d, from, coded := &r.streams[of], at-reading.Second(entry[1]), entry[2:]
 	if start, _ := r.group.Period(at); first && !packed.StandsAlone(coded) {

@@ -16,11 +16,12 @@ import (
 type homes struct {
 	shards []city.ShardID // in order
 	cells  []grid.Cell    // in order
-	spans  frame.Spans    // the same
-	slots  slotTable      // all of each cell's
+	spans  frame.Spans    // the same cells, as ranges
+	slots  slotTable      // all slots of each of those cells
 }
 
-// A homesCache has the last few that a group has had. Readers in the background share it.
+// A homesCache has the last few sets of homes that a group has had, since each takes long to make. Readers in the background
+// share it.
 type homesCache struct {
 	city *city.City
 
@@ -68,8 +69,8 @@ func (s *Second) IsHome(cell grid.Cell) bool {
 	return s.homeSlotsIn(block)[place] != 0
 }
 
-// TakeShards logs that the group is the home of some more shards in the second. No other
-// group may be their home. It leaves out shards that it cannot take.
+// TakeShards logs that the group is the home of some more shards in the second. The caller must know that no other group is their
+// home then. It leaves out shards that mayTake refuses.
 func (s *Second) TakeShards(shards []city.ShardID, log Log) {
 	entry := []byte{shardsEntry}
 	for _, shard := range shards {
@@ -82,7 +83,8 @@ func (s *Second) TakeShards(shards []city.ShardID, log Log) {
 	}
 }
 
-// mayTake is false of a shard whose slots the group has borrowed, since that has another home.
+// mayTake reports whether the group can become a shard's home in the second. It cannot if it is the home already, or if it has
+// borrowed some of the shard's slots, which shows that the shard has another home.
 func (s *Second) mayTake(shard city.ShardID) bool {
 	c := s.group.city
 	_, has := slices.BinarySearch(s.homes.shards, shard)

@@ -11,6 +11,19 @@
 // It owns their slots, except the slots that it lends, and the slots that it takes from other homes (loans.go).
 //
 // With a late_s, a second also takes readings of earlier seconds (delayed.go), and its entries are kept beyond the log, as its arrivals (arrivals.go).
+//
+// # Words
+//
+//   - A block is a square of neighbouring cells, and a place is one cell of a block (package packed).
+//   - A coded entry is compressed against a dictionary of each vehicle's previous reading, and a plain entry is not. A spelled
+//     entry has both forms, for a member that lacks the dictionary.
+//   - A period is the consecutive seconds that share a dictionary.
+//   - To screen a batch is to find which of its readings are valid and in the group's slots.
+//   - A second is attended once its writer has logged all that it knew of unsaved traffic in it (package observed).
+//   - The trailer is a hash that is stored after a frame, so that the second's digest also covers its arrivals, or its writer's
+//     term.
+//   - A lot counts delayed readings that were shed. It is forgiven, and no longer counts, if they were saved after all.
+//   - A ladder epoch is one that release 0.9.0 wrote with several graces (package upgrade/ladder).
 package ledger
 
 import (
@@ -35,7 +48,7 @@ type Group struct {
 	city    *city.City
 	salt    uint64
 	version epoch.Version
-	later   []reading.Second // what its frames list; none without a late_s
+	later   []reading.Second // the epoch's LaterDelays, which its frames list; empty without a late_s
 
 	homes *homes // of a second that has taken no shard
 	known *homesCache
@@ -68,7 +81,7 @@ type Second struct {
 	homes *homes
 
 	loans    []frame.Transfer // lent and taken, in order of cell and borrower
-	changed  slotTable        // the blocks that have loans
+	changed  slotTable        // the owned slots of the blocks that have loans, which override those of homes
 	readings saved.Readings
 	delayed  delayedSection
 	lots     []Lot
@@ -78,13 +91,13 @@ type Second struct {
 	attended bool
 	term     uint32 // of the last writer that added readings
 
-	arrived     [][]byte // all entries, if there is a late_s
+	arrived     [][]byte // all the second's entries, for its arrivals; nil without a late_s
 	arrivedHash hash.Hash
 
-	frame  []byte     // until the next change
+	frame  []byte     // the encoded frame, or nil if it has to be made again
 	digest epoch.Hash // of frame, once it has been asked for
 
-	codedEntries [streams]int // that a Coder has made
+	codedEntries [streams]int // how many entries of each stream a Coder has coded
 }
 
 // Owns reports whether the group has the slots of all of a batch's readings.
@@ -133,15 +146,17 @@ func (s *Second) Note(n observed.Note, log Log) bool {
 	return true
 }
 
-// Carry adds a note about later seconds, which cannot have entries yet. It does not change the frame, and too fails without room.
+// Carry logs a note about later seconds, which cannot have entries yet, so that the next writer finds it. It does not change this
+// second's frame. It reports false if the log has no room.
 func (s *Second) Carry(n observed.Note, log Log) bool { return s.log(log, n.Append([]byte{noteEntry})) }
 
-// Carried returns such notes of a second that has been replayed.
+// Carried returns the notes about later seconds that a replayed second has.
 func (s *Second) Carried() observed.Notes {
 	return slices.DeleteFunc(slices.Clone(s.notes), func(n observed.Note) bool { return n.From <= s.At })
 }
 
-// Attend says that a writer has seen the second through, and has logged all that it knew of it. It too fails without room.
+// Attend logs that a writer has seen the second through, and has logged all that it knew of it. The frame of a second that lacks
+// this entry is unobserved. Attend reports false if the log has no room.
 func (s *Second) Attend(log Log) bool {
 	if !s.attended && s.log(log, []byte{attendedEntry, 0}) {
 		s.attended, s.frame = true, nil
@@ -200,7 +215,8 @@ func (s *Second) fillSparse(f *frame.Frame, builder *saved.Builder) {
 	}
 }
 
-// appendShares appends one without readings for each cell in which the group has slots.
+// appendShares appends an empty share for each cell in which the group has slots. Frames of epochs before epoch.Sparse list them
+// all.
 func (s *Second) appendShares(shares []frame.Share) []frame.Share {
 	shares = slices.Grow(shares, len(s.homes.cells)+len(s.loans))
 	for _, cell := range s.Cells() {
@@ -211,7 +227,7 @@ func (s *Second) appendShares(shares []frame.Share) []frame.Share {
 	return shares
 }
 
-// Digest returns the digest of the KeptFrame.
+// Digest returns the digest with which the second is sealed, which is that of KeptFrame.
 func (s *Second) Digest() epoch.Hash {
 	if encoded := s.Frame(); s.digest == (epoch.Hash{}) {
 		s.digest = sha256.Sum256(encoded)
@@ -228,7 +244,8 @@ func (s *Second) Seal() {
 	s.delayed.forgetShares()
 }
 
-// Lookup returns the status of each reading in a checked batch, once the second is sealed. The frame cannot be made after that.
+// Lookup returns the status of each reading in a checked batch: saved if the second has it, and late if it lacks a reading that
+// was the group's to save. The second must be sealed, and its frame cannot be made after a lookup.
 func (s *Second) Lookup(b packed.Batch) []reading.Status {
 	statuses := s.screen(b)
 	if statuses == nil {
@@ -261,7 +278,7 @@ func (s *Second) buffer(size int) (b []byte) {
 	return b[:size]
 }
 
-// Release ends the use of the second.
+// Release ends the use of the second, and gives its buffers to later seconds of the group.
 func (s *Second) Release() {
 	g := s.group
 	g.spares = append(g.spares, s.buffers...)

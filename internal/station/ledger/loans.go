@@ -44,7 +44,9 @@ func appendLoans(rows []byte, loans ...frame.Transfer) []byte {
 	return rows
 }
 
-// available returns the slots that a loan may have.
+// available returns the slots that a loan may still have: those that no other loan of the cell has. There are none unless the
+// loan is of a home cell to another group, or of another group's cell to this one. And a second that has readings can lend
+// nothing more, since they may be in those slots.
 func (s *Second) available(loan frame.Transfer) reading.Slots {
 	c := s.group.city
 	if int(loan.Cell) >= c.Grid.Cells() {
@@ -85,6 +87,7 @@ func (s *Second) replayLoans(rows []byte) error {
 	return nil
 }
 
+// list adds a loan to the second's list, joined with any loan of the same cell to the same group.
 func (s *Second) list(loan frame.Transfer) {
 	at, found := slices.BinarySearchFunc(s.loans, loan, func(a, b frame.Transfer) int {
 		return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.To, b.To))

@@ -84,7 +84,7 @@ func (s *Second) shedDelayed() (shed []frame.AgedShare) {
 		if !found {
 			shed = slices.Insert(shed, at, frame.AgedShare{Age: lot.Age})
 		}
-		if lot.Shed.Readings == 0 { // It writes its second off.
+		if lot.Shed.Readings == 0 { // A lot without readings writes its second off: nothing of that second counts as observed.
 			shed[at].Share = reading.Whole
 		}
 		shed[at].Refused = append(shed[at].Refused, lot.Shed.Cells...)

@@ -1,7 +1,8 @@
-// Package lookups answers the batches that came too late for their second's seal.
+// Package lookups answers the batches that came too late for their second's seal, where there is no late_s.
 //
-// Logging them would change nothing, so their statuses are looked up in the ledger. They wait until the seal is applied,
-// or until the log has been searched for them. Searches are paced, so that a backlog costs live readings little.
+// Such a reading was either saved before or is late, so its status is looked up in the second's ledger. A batch waits until the
+// seal is final, or until its second has been read back from the log, which is called a search. Searches are paced, so that a
+// backlog costs live readings little.
 package lookups
 
 import (
@@ -32,7 +33,8 @@ const (
 	// After a read that failed, the next waits for retryPause.
 	retryPause = 100 * time.Millisecond
 
-	// OlderInMemory is how many older seconds a writer should keep in memory, once any is asked about. That covers the resends that follow a routing timeout.
+	// OlderInMemory is how many sealed seconds before the newest a writer should keep in memory, once any of them is asked about.
+	// That covers the resends that follow a routing timeout.
 	OlderInMemory = 4
 )
 
@@ -46,7 +48,7 @@ type Config struct {
 	Evicted func(reading.Second) bool
 	// AtOnce, if set, reports whether a second is searched for without the wait after a lull.
 	AtOnce func(node.Now, reading.Second) bool
-	// Load brings such a second into memory, in the background. Done gets the entries that were read, or nil after a failure.
+	// Load brings an evicted second into memory, in the background. done gets the entries that were read, or nil after a failure.
 	Load func(second reading.Second, done func(node.Now, [][]byte))
 }
 

@@ -12,13 +12,14 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// Senders may depend on a station elsewhere, and what that has shed or refused is only in its memory. So a writer keeps in touch with every
-// station that has lately sent it readings or counts. Its frames name one that is out of touch until that is back, banned or forgotten.
-// Nobody can tell whether all of its senders have turned to another, so other traffic does not end that.
+// Some of a group's senders may depend on another station, and what that station has shed or refused is only in its memory. So a
+// writer keeps in touch with every station that has lately sent it readings or counts. Its frames name a station that is out of
+// touch, until that station is back, banned or forgotten. Readings from elsewhere do not end that, since nobody can tell whether
+// all of the station's senders have turned to another.
 //
-// They name a source while the coordinators call it silent, or cannot be heard.
+// Frames name a source as silent while the coordinators say that it is, and while the coordinators cannot be heard.
 //
-// Frames also say now and then whom the writer watches, and a new writer begins with those of the last.
+// Frames also list now and then whom the writer watches, so that a new writer can begin with the same stations.
 
 const (
 	// A station that replies is watched for feedWatch after its last readings, which is longer than a feed is left unpolled.
@@ -27,7 +28,8 @@ const (
 	feedPause = 2 * time.Second
 	// A station is pinged once it has missed a round after its last readings, and from then on when it has not been heard for idlePingAfter.
 	idlePingAfter, pingAgainAfter = 3 * time.Second, 900 * time.Millisecond
-	// A distant station that only an earlier writer has heard from has this long to be looked up, and to reply.
+	// A station that only an earlier writer has heard from, and that this station's partial view lacks, has this long to be
+	// looked up and to reply.
 	lookUpTime = 3 * time.Second
 	// A station that has been heard, but has no address yet, counts as silent only once it has gone unheard for unheardTime.
 	unheardTime = time.Second
@@ -37,14 +39,16 @@ const (
 
 // A feeder is a station through which the group gets readings, and whose silence the writer must notice.
 type feeder struct {
-	id                city.StationID
-	name              string
-	run               uint64         // of its process, or 0 until that is known
-	ahead             reading.Second // since it was lost, and until it has told its run: the newest second that it can have had counts of
-	watched           time.Duration  // since when, or since its last readings
-	busy              time.Duration  // until when it may have counts
+	id   city.StationID
+	name string
+	run  uint64 // of its process, or 0 until that is known
+	// ahead is set from when the station is lost until it has said which process it is. It is the newest second of which the
+	// station can have had counts, which a restart would have lost.
+	ahead             reading.Second
+	watched           time.Duration // when the watch began, or the station last sent readings
+	busy              time.Duration // until when it may have counts that it has not sent
 	heardAt, pingedAt time.Duration
-	dueAt             time.Duration // of its reply, or 0 if none is awaited
+	dueAt             time.Duration // when its reply to a ping is due, or 0 if none is awaited
 	unaddressed       bool          // its last ping could not be sent, for lack of an address
 	fedShards
 }
@@ -53,12 +57,13 @@ type feeder struct {
 type feeders struct {
 	all      []*feeder // in order of id
 	byName   map[string]*feeder
-	noted    map[city.StationID]reading.Second // the newest second that calls each silent
-	own      fedShards                         // by the writer's station
-	listedIn reading.Second                    // 0 if there is a new feeder
+	noted    map[city.StationID]reading.Second // by station: the newest second in which a note calls it silent
+	own      fedShards                         // the shards that the writer's own station feeds
+	listedIn reading.Second                    // the last second that listed the feeders; 0 if a new list is due
 }
 
-// watch returns nil for the group's own station, which is always watched, and for the writer's.
+// watch begins or renews the watch on a station, and returns its feeder. It returns nil for the home, which home.go watches, for
+// the writer's own station, and for an id that is no station's.
 func (t *Tracker) watch(now node.Now, id city.StationID) *feeder {
 	if id == t.Home || id == t.Self || id < 0 {
 		return nil
@@ -94,7 +99,8 @@ func (f *feeder) noteHeard(now node.Now) {
 	}
 }
 
-// NotePong takes a station's reply. If it has restarted, every second is marked of which it may have had counts.
+// NotePong takes a station's reply to a ping. If the station has restarted, it is called silent in every second of which it may
+// have had counts.
 func (t *Tracker) NotePong(from string, run uint64) {
 	if f := t.feeders.byName[from]; f != nil {
 		if run != f.run {
@@ -104,7 +110,7 @@ func (t *Tracker) NotePong(from string, run uint64) {
 	}
 }
 
-// Recall takes up the watch of an earlier writer, as one of its frames tells of it.
+// Recall goes on watching the feeders of an earlier writer, as one of that writer's frames lists them.
 func (t *Tracker) Recall(now node.Now, earlier frame.Feeders) {
 	for _, id := range slices.Concat(earlier.Silent, earlier.Watched) {
 		if id < 0 || t.feeders.byName[id.Name()] != nil {
@@ -156,7 +162,8 @@ func (t *Tracker) lists(f *feeder) bool {
 	return listed
 }
 
-// needsPing is sparing, since the writer's uplink may be narrow and full.
+// needsPing reports whether a feeder should be pinged in this round. It pings sparingly, since the writer's uplink may be narrow
+// and full.
 func (f *feeder) needsPing(now node.Now, round time.Duration) bool {
 	switch unheard := now.Mono - f.heardAt; {
 	case f.dueAt != 0:
@@ -170,11 +177,12 @@ func (f *feeder) needsPing(now node.Now, round time.Duration) bool {
 
 func (f *feeder) isOverdue(now node.Now) bool { return f.dueAt != 0 && now.Mono >= f.dueAt }
 
-// watchFeeders is a round's work.
+// watchFeeders is a round's work. It drops the feeders that need no more watching, notes those that are silent, pings, and now
+// and then lists them all in a note.
 func (t *Tracker) watchFeeders(now node.Now) {
 	t.dropFeeders(func(f *feeder) bool {
 		station, listed := t.View.Nodes[f.name]
-		forgotten := !listed && !t.View.Partial() && f.isOverdue(now) // Otherwise it may be too new for the view.
+		forgotten := !listed && !t.View.Partial() && f.isOverdue(now) // A station that replies may only be too new for the view.
 		return station.Banned || forgotten || f.heardAt-f.watched > feedWatch
 	})
 	t.checkFeeders(now)
@@ -217,7 +225,8 @@ func (t *Tracker) checkFeeders(now node.Now) {
 	}
 }
 
-// noteBreak is called when a station is lost.
+// noteBreak is called when a feeder's connection breaks, or its reply is overdue. If it may have had counts, the present second
+// calls it silent.
 func (t *Tracker) noteBreak(now node.Now, f *feeder) {
 	if now.Mono < f.busy {
 		f.ahead = t.newestStamp(now)
@@ -226,7 +235,7 @@ func (t *Tracker) noteBreak(now node.Now, f *feeder) {
 	f.busy = 0
 }
 
-// noteSilent marks the open seconds up to one.
+// noteSilent adds a note that calls a station or a source silent in the open seconds up to through.
 func (t *Tracker) noteSilent(id city.StationID, through reading.Second) {
 	if noted := t.feeders.noted[id]; noted < through {
 		t.notes = append(t.notes, Note{From: noted + 1, Through: through, Feeders: frame.Feeders{Silent: []city.StationID{id}, Feeds: t.silentFeeds(id, noted+1)}})

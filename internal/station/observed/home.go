@@ -11,11 +11,12 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// The senders near a station may be able to reach no other. Nobody can count their readings while it is gone, whether or not
-// others have taken its seats. So the writer of its group keeps in touch with it, and notes when it could not.
+// The senders near a group's home station may be able to reach no other. Nobody can count their readings while that station is
+// gone, whether or not others have taken its seats. So the group's writer keeps in touch with the home, and notes the seconds in
+// which it could not.
 //
-// A station that dies also takes its last round's counts with it. They may be of any second that was open, or that a reading could be stamped with.
-// So those seconds are noted too.
+// A station that dies also takes its last round's counts with it. Those may be of any second that was open, or that a reading
+// could be stamped with. So those seconds are noted too.
 
 const (
 	// The home is out of touch if it has not replied this long after a round's ping.
@@ -29,13 +30,14 @@ type contact struct {
 	name    string // empty if there is none to watch
 	run     uint64 // of its process
 	heardAt time.Duration
-	lost    bool           // its connection has broken since, it has been silent, or it is yet to reply
-	dueAt   time.Duration  // of its first reply
+	lost    bool           // its connection has broken, it has been silent too long, or it has yet to reply at all
+	dueAt   time.Duration  // when its first reply is due
 	ahead   reading.Second // the newest second that it can have had counts of, when it was last lost
 	noted   reading.Second // the newest second that has a note
 }
 
-// firstReplyTime ends by the first seal, which has to say who was silent.
+// firstReplyTime returns how long a new writer waits for a station's first reply. The wait ends by the first seal, whose frame
+// has to say who was silent.
 func (c Config) firstReplyTime(now node.Now) time.Duration {
 	if now.Mono < c.FirstSealAt {
 		return min(mostFirstReplyTime, c.FirstSealAt-now.Mono)
@@ -51,7 +53,8 @@ func (c Config) newHome(now node.Now) contact {
 	return contact{name: id.Name(), run: c.View.Nodes[id.Name()].Run, heardAt: now.Mono - replyTime, lost: true, dueAt: now.Mono + c.firstReplyTime(now)}
 }
 
-// NoteReplaced is called if the writer has taken over from another, which is one run of a station.
+// NoteReplaced is called if the writer has taken over from another, with that writer's station and process. The counts that it
+// had may be lost.
 func (t *Tracker) NoteReplaced(now node.Now, writer city.StationID, run uint64) {
 	if writer == t.Home {
 		t.home.run, t.home.ahead = run, t.newestStamp(now)
@@ -61,6 +64,7 @@ func (t *Tracker) NoteReplaced(now node.Now, writer city.StationID, run uint64) 
 	}
 }
 
+// newestStamp returns the newest second that a reading which is taken now can be stamped with.
 func (t *Tracker) newestStamp(now node.Now) reading.Second {
 	return reading.SecondOf(t.Schedule.Clock(now) + limits.MaxReadingAheadMS)
 }
@@ -94,7 +98,8 @@ func (t *Tracker) watchHome(now node.Now) {
 	}
 }
 
-// checkHome notes all seconds that are open, if the home has joined the cluster, and is out of touch or has restarted.
+// checkHome adds a note that the home was silent in the open seconds, if it is out of touch or has restarted. A home that has not
+// joined the cluster is ignored.
 func (t *Tracker) checkHome(now node.Now) {
 	c := &t.home
 	n := Note{From: c.noted + 1, Through: t.Schedule.Second(now), HomeSilent: true}

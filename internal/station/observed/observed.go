@@ -1,14 +1,18 @@
 // Package observed measures the traffic that a group's frames do not show, so that it is not mistaken for empty roads.
 //
 // There are four measurements, and nothing is estimated from them:
-//
 //   - the seconds in which the group had no writer (outage.go);
 //   - how many readings of each second were shed, and in which cells unless they are a fair sample of the group's;
 //   - how many readings were refused for their time in each second, by cell and class;
-//   - the seconds in which the group's own station was out of touch (home.go), or another station or a source that feeds it (feeder.go).
+//   - the seconds in which the group's own station was out of touch (home.go), or another station or a source that feeds it
+//     (feeder.go).
 //
-// Only the station that writes the group's log can take them. Its [Tracker] hands them over as notes before their seconds
-// are closed, and [Notes] put them in the frames. Package observation adds them up for an answer.
+// Only the station that writes the group's log can take them. Its [Tracker] hands them over as notes before their seconds are
+// closed, and [Notes] put them in the frames. Package observation adds them up for an answer.
+//
+// Here a [Note] is one such measurement, and has nothing to do with the notes of replication. The home is a station: the one
+// whose shard is the group's only one. Counts are a router's reports of the readings that it has shed or refused. A station is
+// silent in a second if the writer was out of touch with it then.
 package observed
 
 import (
@@ -28,7 +32,8 @@ import (
 	"github.com/gridline/gridline/internal/station/rounds"
 )
 
-// MaxAhead is the most seconds by which a router takes a reading ahead, even with a clock that is a little off.
+// MaxAhead is the most seconds by which the stamp of a reading that a router takes can be ahead of the present, even if the
+// router's clock is a little off.
 const MaxAhead = limits.MaxReadingAheadMS/1000 + 2
 
 // Config is what a Tracker needs.
@@ -44,9 +49,10 @@ type Config struct {
 	Schedule    *rounds.Schedule
 	Centre      *clustertime.Centre
 	LookUp      func(node.Now, []city.StationID) // asks for stations that a partial view lacks
-	HearsLeader func(node.Now) bool              // and so would be told of a source that falls silent
+	HearsLeader func(node.Now) bool              // whether the leading coordinator is heard, which would tell of a source that falls silent
 
-	MayHaveSlept func(node.Now) bool // if set: whether the clock may be going through the seconds of a suspension
+	// MayHaveSlept, if set, reports whether the clock may be behind, because the machine has been suspended.
+	MayHaveSlept func(node.Now) bool
 }
 
 // NoHome is no station.
@@ -59,14 +65,14 @@ type Tracker struct {
 	service  service
 	home     contact
 	feeders  feeders
-	totals   map[routerSecond]wire.ShedCount // of what was shed, as last told
+	totals   map[routerSecond]wire.ShedCount // each router's count of what it has shed of a second, as last told
 
-	leftSilent reading.Second // the last epoch's writer has called the seconds up to here silent
+	leftSilent reading.Second // the last epoch's writer has called the home silent in the seconds up to here
 
-	// The following notes are yet to be handed over.
+	// The notes and refusals are yet to be handed over.
 	notes    Notes
 	refusals Notes // of one second each
-	due      bool  // a round has begun since all were offered
+	due      bool  // a round has begun since Offer last offered all notes
 }
 
 type routerSecond struct {
@@ -82,7 +88,7 @@ func New(now node.Now, c Config) *Tracker {
 	return t
 }
 
-// NoteRound is called at each of the station's rounds, with whether it may add to the log.
+// NoteRound is called at each of the station's rounds. writing says whether the writer can add to the log.
 func (t *Tracker) NoteRound(now node.Now, writing bool) {
 	t.due = true
 	t.service.noteRound(now, t.Schedule.Interval(), writing)
@@ -127,7 +133,7 @@ func (t *Tracker) NoteShedTotal(now node.Now, router string, total wire.ShedCoun
 	return int(total.Readings - told.Readings)
 }
 
-// NoteLeft takes what the last epoch's writer knew of a second.
+// NoteLeft takes a note that the last epoch's writer had made about one of this epoch's seconds.
 func (t *Tracker) NoteLeft(now node.Now, n wire.LeftNote) {
 	if n.Shed > 0 {
 		t.NoteShed(now, n.Second, n.Shed, n.ShedIn)
@@ -168,14 +174,15 @@ func (t *Tracker) NoteRefused(now node.Now, second reading.Second, counts []fram
 
 // Progress is how far a writer has got with a group's seconds.
 type Progress struct {
-	First     reading.Second // of its log
+	First     reading.Second // the first second of its log
 	Sealed    reading.Second // the newest that it, or a writer before it, has set about sealing
 	Closed    reading.Second // the newest whose frame must not change
 	Announced reading.Second // the newest whose frame was sent ahead, so that a change would delay it
 }
 
-// Offer hands over the notes about the seconds up to through, and reports whether all were taken. None of those seconds
-// may be closed until then. Once in a round it offers the other notes too, since they would be lost with the writer.
+// Offer calls take with the notes about the seconds up to through, and forgets each that is taken. It reports whether all were,
+// and until then none of those seconds may be closed. Once in a round it offers the notes about later seconds too, since they
+// would be lost if the writer died.
 //
 // No frame waits for refusals. Refusals that come too late for their second's frame count in the next.
 func (t *Tracker) Offer(p Progress, through reading.Second, take func(Note) bool) bool {

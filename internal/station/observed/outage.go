@@ -17,16 +17,17 @@ const (
 	maxHarmlessLag = limits.MaxReadingAheadMS*time.Millisecond - time.Second
 )
 
-// service is since when a writer has been able to save readings without a break.
+// service tracks since when a writer has been able to save readings without a break, and so finds the seconds of an outage.
 type service struct {
 	lastRound time.Duration
 	resumed   time.Duration // when it became the writer, or its last break ended
-	broken    bool          // that was a break, however short
-	checked   bool          // it has looked for an outage that ended then
-	offset    int64         // the greatest of the group's clock from the monotonic one; 0 before the first seal
+	broken    bool          // resumed is the end of a break, however short, and not only the writer's start
+	checked   bool          // the writer has looked for an outage that ended at resumed
+	// the greatest lead of the group's clock over the monotonic one, in milliseconds; 0 before the first seal
+	offset int64
 
 	downThrough reading.Second // the last second of the last outage
-	noted       reading.Second // the newest of its seconds that has a note
+	noted       reading.Second // the newest second of an outage that has a note
 }
 
 func (s *service) resume(now node.Now) { s.resumed, s.broken, s.checked = now.Mono, true, false }
@@ -43,10 +44,12 @@ func (s *service) noteRound(now node.Now, interval time.Duration, writing bool) 
 // NoteStop is called if the writer goes on with a log whose group had stopped, for however short a time.
 func (t *Tracker) NoteStop(now node.Now) { t.service.resume(now) }
 
-// NoteClosing is called before seconds are closed, with the time of the clocks by which they are.
+// NoteClosing is called before seconds are closed, with the time by which the writer closes them. It notes as unobserved the
+// seconds in which the group could not save readings.
 //
-// The last seal shows when the group last worked, unless that is before the log's first second. Clocks that are slow show
-// no such outage: they go through its seconds afterwards, and skip others when they are set. So both count as a break.
+// The last seal shows when the group last worked, unless that is before the log's first second. Slow clocks hide an outage, since
+// they go through its seconds afterwards, and they skip other seconds when they are set right. So a slow clock and a step ahead
+// each count as a break.
 func (t *Tracker) NoteClosing(now node.Now, clock int64, p Progress) {
 	s := &t.service
 	lag, offset := t.Centre.Lag(now, clock), clock-now.Mono.Milliseconds()

@@ -20,7 +20,8 @@ type fedShards struct {
 	fedAt map[city.ShardID]time.Duration
 	seen  packed.CellSet // the cells whose shards have been noted since the last listing
 
-	feedsAllUntil reading.Second // It wrote the group, and so may have had any shard's counts of the seconds up to this one.
+	// If the station was the group's writer, it may have had any shard's counts of the seconds up to feedsAllUntil.
+	feedsAllUntil reading.Second
 }
 
 func (t *Tracker) hasSeveralShards() bool { return t.Home == NoHome || len(t.Shards) > 1 }
@@ -35,7 +36,7 @@ func (t *Tracker) noteFeeds(now node.Now, f *fedShards, shard city.ShardID) {
 	f.fedAt[shard] = now.Mono
 }
 
-// NoteBatch follows NoteFed, for a checked batch.
+// NoteBatch notes which shards a checked batch feeds. It is called after NoteFed.
 func (t *Tracker) NoteBatch(now node.Now, router string, b packed.Batch) {
 	fed := &t.feeders.own
 	if f := t.feeders.byName[router]; f != nil {
@@ -81,7 +82,8 @@ func (f *fedShards) appendFeeds(feeds []frame.Feed, id city.StationID) []frame.F
 	return feeds
 }
 
-// silentFeeds returns what a silent station or source feeds, as of a second.
+// silentFeeds returns the shards that a silent station's absence puts in doubt, from a second on. It returns nil for a source,
+// and in a group of one shard.
 func (t *Tracker) silentFeeds(id city.StationID, from reading.Second) []frame.Feed {
 	if !t.hasSeveralShards() {
 		return nil

@@ -6,7 +6,7 @@ import "slices"
 // An Outbox holds one message for each peer, in the order in which the peers were first named.
 type Outbox[M any] struct {
 	Items  []Item[M]
-	byPeer map[string]*M // once there are too many to search
+	byPeer map[string]*M // finds a peer's message, once there are more than maxSearched
 }
 
 const maxSearched = 16

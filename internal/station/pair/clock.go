@@ -8,6 +8,9 @@ import (
 	"github.com/gridline/gridline/internal/station/pair/wal"
 )
 
+// This file estimates the cluster's time, by which seconds are sealed. Stations put their clocks in every message of the pair,
+// and each goes by the median of the clocks that it hears, so that one wrong clock does no harm.
+
 const (
 	// A station goes by its own clock unless the median is more than clockToleranceMS away.
 	clockToleranceMS = 100
@@ -21,15 +24,17 @@ const (
 // So two peers also tell each other how far the other's monotonic clock has got at least, which bounds the error as in NTP.
 type remoteClock struct {
 	wall, mono clustertime.Peer
-	atMost     int64 // the peer's wall clock minus this process's monotonic one, in milliseconds; 0 if unknown
-	heardAt    time.Duration
-	leap       leapState
+	// atMost is an upper bound on the peer's wall clock minus this process's monotonic one, in milliseconds, or 0 if none is
+	// known.
+	atMost  int64
+	heardAt time.Duration
+	leap    leapState
 }
 
-// Times come before a station's messages, in milliseconds.
+// times are the sender's clocks, in milliseconds. They come before its messages.
 type times struct {
 	wall, mono int64
-	yourMono   int64 // the least that the receiver's can be; 0 if unknown
+	yourMono   int64 // the least that the receiver's monotonic clock can show; 0 if unknown
 	leap       leapState
 }
 
@@ -40,7 +45,7 @@ type leapState byte
 
 const (
 	noLeap       leapState = iota
-	doubtfulLeap           // It may have been suspended.
+	doubtfulLeap           // The leap may be real, since the station may have been suspended.
 	falseLeap
 )
 
@@ -86,7 +91,7 @@ func (c *remoteClock) sample(now node.Now, s times) {
 	}
 }
 
-// read returns the least that the clock can show.
+// read returns the least that the peer's clock can show now. It reports false if the peer has not been heard within clockMemory.
 func (c *remoteClock) read(now node.Now) (int64, bool) {
 	wall, ok := c.wall.Millis(now.Mono)
 	return wall, ok && now.Mono-c.heardAt <= clockMemory
@@ -113,12 +118,14 @@ func (h *Host) Clock(now node.Now) int64 {
 	return median
 }
 
-// median is the median of this station's clock and its peers'. One wrong clock in three
-// does not move it. A peer that has fallen silent while others have not only breaks a tie, because its clock is extrapolated by
-// the monotonic one, which stands still while this machine is suspended. The stations' time breaks any tie that is left.
+// median returns the median of this station's clock and its peers', or the station's own clock if that is within clockToleranceMS
+// of the median. One wrong clock in three does not move it. A peer that has fallen silent while others have not only breaks a
+// tie, because its clock is extrapolated by the monotonic one, which stands still while this machine is suspended. The stations'
+// time breaks any tie that is left.
 //
-// Peers are of several groups, each of which may have a wrong clock. So none can outvote a clock that the stations' time has just confirmed.
-// With ifSlept, a peer that may have been suspended is taken to have this station's clock.
+// A station's peers are in several groups, each of which may have one wrong clock, so the wrong ones could be a majority. A peer
+// is therefore left out if this station's clock and the stations' time, just heard, both contradict it. With ifSlept, a peer that
+// may have been suspended is taken to have this station's clock.
 func (h *Host) median(now node.Now, ifSlept bool) int64 {
 	heard, known := append(make([]int64, 0, 16), now.Wall), append(make([]int64, 0, 16), now.Wall)
 	latest := h.heardAt() // A spare hears no peer, and their last messages may have been held up.
@@ -175,7 +182,8 @@ func (h *Host) heardAt() time.Duration {
 	return latest
 }
 
-// ClocksAgree reports whether two clocks are near a time. A station that has just started has only its own.
+// ClocksAgree reports whether at least two of the clocks that the station knows are near a time. A station that has just started
+// has only its own.
 func (h *Host) ClocksAgree(now node.Now, millis int64) bool {
 	agreed := 0
 	count := func(wall int64, known bool) {

@@ -14,17 +14,22 @@ import (
 	"github.com/gridline/gridline/internal/station/pair/wal"
 )
 
+// This file keeps the members' logs on disk, and reads them back at a start. All members share one write-ahead log (package wal),
+// and one sync serves them all: a group commit.
+
 const (
 	// segmentPeriod is how long one file of the log is written. Entries stay on disk for up to about six such periods after they are cut.
 	segmentPeriod = 5 * time.Second
-	// A sync waits for a round that is due within linger, so as to serve both. The round may be the station's own, or the round of a writer that it backs.
+	// A sync is put off for a round that is due within linger, so that one sync serves both. The round may be the station's own,
+	// or that of a writer whose backup it is.
 	linger = 20 * time.Millisecond
 	// closingLinger is linger for the closing commit. A writer may have nothing for that commit, and answers wait
 	// meanwhile. So it is awaited only briefly, and only from a writer that has made one within closingMemory.
 	closingLinger, closingMemory = 10 * time.Millisecond, 5 * time.Second
 	// writeRetry is the pause after a write has failed.
 	writeRetry = 500 * time.Millisecond
-	// What syncs have taken counts half as much after each such time without one. A spare seldom syncs, and would stay unwilling long after a slow spell.
+	// The remembered duration of syncs is halved for each slownessHalfLife in which the disk is idle. A spare seldom syncs, and
+	// would otherwise refuse to replace a member long after a slow spell.
 	slownessHalfLife = 2 * time.Second
 )
 
@@ -47,12 +52,13 @@ type syncer struct {
 	last      time.Duration // how long the last one took
 	endedAt   time.Duration // when it ended
 	err       error         // of its last try
-	retry     func()        // tries it again
+	retry     func()        // repeats a write that has failed, or is nil
 	retryAt   time.Duration
 	lingering bool
 	lingerTo  time.Duration
 	rollAt    time.Duration
-	untidy    int // how many more segments it takes until what was cut or dropped has left the disk
+	// how many more segments must be begun until the entries that were cut or dropped have left the disk
+	untidy int
 }
 
 func (s *syncer) stallsAt() time.Duration { return s.since + minPatience }
@@ -80,7 +86,8 @@ func (s *syncer) stalled(now node.Now) bool {
 	return s.busy && (s.err != nil || now.Mono >= s.stallsAt())
 }
 
-// Open reads a station's log, whose epochs it can only give evidence on.
+// Open reads a station's log. The epochs in it belong to earlier processes, so this process takes no part in them, and only gives
+// evidence about them.
 func Open(c Config) (*Host, error) {
 	h := &Host{Config: c, dropped: map[epoch.ID]bool{}, pending: map[city.StationID]*epoch.Epoch{}, former: map[epoch.ID][]epoch.Process{}}
 	if err := h.open(); err != nil {
@@ -104,7 +111,7 @@ func (h *Host) open() (err error) {
 		if err := m.restore(kept); err != nil {
 			return err
 		}
-		if found.Damaged { // its final seals are still true, but it may lack any entry
+		if found.Damaged { // The final seals are still true, but any entry may be missing, so the log gives up its position.
 			m.log.position, m.log.partialThrough = epoch.Position{}, m.log.mark
 			changes = append(changes, m.change())
 		}
@@ -119,7 +126,8 @@ func (h *Host) open() (err error) {
 	return d.log.Rewrite(changes)
 }
 
-// Found says how the folder was found. Unless it was kept, it is no evidence for earlier epochs.
+// Found says in what state the log's folder was found. Unless it is the folder that the last process kept, its logs are no
+// evidence for earlier epochs.
 func (h *Host) Found() folderid.State { return h.disk.folder.State }
 
 // DiskError is why the log cannot be written just now, or nil. The host keeps trying.
@@ -130,7 +138,7 @@ func (h *Host) Close() error { return h.disk.log.Close() }
 
 func (m *Member) stored() stored { return stored{true, m.log.position, m.note} }
 
-// change returns what the disk has not been given.
+// change returns the member's state, and the changes to its log that the disk has not been given. It then counts them as given.
 func (m *Member) change() wal.Change {
 	msg := m.message(kindStored)
 	m.log.describe(&msg)
@@ -153,6 +161,8 @@ func (m *Member) change() wal.Change {
 	return c
 }
 
+// restore is the inverse of change. It loads the entries of the open seconds and of the last Keep sealed ones, and leaves older
+// entries on disk.
 func (m *Member) restore(kept wal.Kept) error {
 	r := &wal.Reader{Rest: kept.State}
 	msg := readMessage(r)
@@ -175,7 +185,7 @@ func (m *Member) restore(kept wal.Kept) error {
 			m.log.hold(wal.Entry{Second: s, Data: data})
 		}
 	}
-	m.log.partialThrough = m.log.mark // 0.8.0 did not say.
+	m.log.partialThrough = m.log.mark // A state that 0.8.0 wrote lacks this value, so any of its seconds may be partial.
 	for len(r.Rest) > 0 {
 		if at := r.Second(); at < 0 {
 			m.log.partialThrough = ^at
@@ -226,6 +236,8 @@ func (h *Host) sync(now node.Now) time.Duration {
 	return d.stallsAt()
 }
 
+// roundWithin reports whether a round that will need a sync is due between two times: this station's as a writer, or that of a
+// writer whose backup it is.
 func (h *Host) roundWithin(from, to time.Duration) bool {
 	for _, m := range h.members {
 		if m.role == epoch.Writer && from < h.roundAt && h.roundAt < to || m.role == epoch.Backup && from < m.watch.roundAt && m.watch.roundAt < to {
@@ -235,7 +247,8 @@ func (h *Host) roundWithin(from, to time.Duration) bool {
 	return false
 }
 
-// followClosing notes which members have a closing commit, and returns until when another member may yet have one.
+// followClosing notes which members have just taken part in the closing commit. It returns until when the sync should wait for
+// other members that lately did so, or 0.
 func (h *Host) followClosing(now time.Duration) (until time.Duration) {
 	for _, m := range h.members {
 		switch {
@@ -252,6 +265,8 @@ func (h *Host) followClosing(now time.Duration) (until time.Duration) {
 	return until
 }
 
+// startBatch writes and syncs all members' changes in the background. It retries a failed write until it succeeds, and stops the
+// station if the log is damaged.
 func (h *Host) startBatch(now node.Now) {
 	d := &h.disk
 	roll := now.Mono >= d.rollAt

@@ -40,4 +40,19 @@
 //     So the digest must tell apart any entries of two terms that mean something different.
 //   - Call [Member.Cut] on every member, for seconds that are past the resend horizon and in two archives, or past the
 //     retention. Call [Host.Drop] for a log whose group no longer has a row.
+//
+// # Words
+//
+// Besides the words of docs/replication.md, this package uses these:
+//   - An epoch's row is the coordinators' description of it, an [epoch.Epoch]. A grant is their message that raises its ceilings.
+//   - A second is closed once the writer has made its seal, and sealed, or final, once the backup has that seal too. An epoch is
+//     closed once the coordinators have settled its last second.
+//   - A batch is one step of the log: the entries, mark and end that are sent and synced together. An index counts batches, and a
+//     position is a term and an index.
+//   - A link is the head of the hash chain of an epoch's digests, as of one second.
+//   - A proposal is a member's request that the spare become its backup in the next term. It carries the member's whole log.
+//   - The closing commit is the one in which writers log the readings that have missed their second's last round.
+//   - A leap is a sudden step ahead of a station's wall clock. A station ignores a leap that no trustworthy clock confirms
+//     (clustertime.Leap).
+//   - The stations' time is the coordinators' estimate of the time on the stations' clocks.
 package pair

@@ -8,19 +8,24 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
+// This file is a station's part in closing a fenced epoch. The member stops, and reports its log as evidence. The coordinators
+// choose one log, and the other stations copy it. Each then seals that log's open seconds as they stand, and reports the
+// resulting link. The epoch closes once two stations agree.
+
 const copyRetry = time.Second
 
 // closing is a station's part in the close of a fenced epoch.
 type closing struct {
 	reported bool
 	askAt    time.Duration
-	attempt  uint32     // of the copy that is synced and checked
-	final    epoch.Link // what it leads to
+	attempt  uint32     // the Attempt of the epoch.Copy whose log this member has synced and checked
+	final    epoch.Link // the link to which that log leads at the copy's last second
 	learnt   bool       // the closed row has been compared with the log
 
 	digests []epoch.Hash // of the log's open seconds. A large log takes seconds to work them out.
 }
 
+// evidence returns what the member reports of its log once the epoch is fenced.
 func (m *Member) evidence() *epoch.Evidence {
 	l := &m.log
 	e := &epoch.Evidence{Position: l.position, First: l.first, End: l.end, Mark: l.mark, Note: m.note, Seen: m.seen}
@@ -32,7 +37,8 @@ func (m *Member) evidence() *epoch.Evidence {
 	return e
 }
 
-// advanceClose gets the chosen log onto this disk, and then works out its last seals.
+// advanceClose takes a stopped member's next step in a close: it asks for the log that the row names, syncs it, and then works
+// out its last seals. It returns when it is next needed.
 func (m *Member) advanceClose(now node.Now) time.Duration {
 	c, state := m.row.Copy, &m.closing
 	if m.row.Fenced && !m.row.Closed && !state.reported {
@@ -59,8 +65,8 @@ func (m *Member) advanceClose(now node.Now) time.Duration {
 	return never
 }
 
-// wantedLog returns the log that the row asks its stations to have, and whether this one lacks it.
-// While the close waits, any later log will do.
+// wantedLog returns the log that the row asks its stations to have, and whether this member lacks it. A log that a close has
+// chosen must be matched exactly. While the close only waits, any later log will do too.
 func (m *Member) wantedLog() (_ epoch.Holder, lacks bool) {
 	if c := m.row.Copy; c != nil && !m.copiesEarly() {
 		return epoch.Holder{Seat: c.From, Position: c.Position}, m.log.position != c.Position
@@ -68,13 +74,15 @@ func (m *Member) wantedLog() (_ epoch.Holder, lacks bool) {
 	return m.row.Newest, m.log.position.Compare(m.row.Newest.Position) < 0
 }
 
-// copiesEarly reports whether that log is one that no close has chosen.
+// copiesEarly reports whether the close is waiting, and the row meanwhile asks the stations to copy the newest log that is left,
+// so that it is not on one disk alone.
 func (m *Member) copiesEarly() bool { return m.row.Newest != epoch.Holder{} }
 
 // Preserves reports whether the disk has the newest log that is left of an epoch whose close waits.
 func (m *Member) Preserves() bool { return m.synced.position.Compare(m.row.Newest.Position) >= 0 }
 
-// receiveCopy takes a message from any process of a member's station.
+// receiveCopy answers a request for the wanted log, or replaces this member's log by it. The sender may be any process of a
+// member's station, since a restarted station still has its log.
 func (m *Member) receiveCopy(from int, msg *message) {
 	if m.row.Copy == nil && !m.copiesEarly() || m.role != epoch.Stopped || m.row.Closed {
 		return
@@ -82,12 +90,13 @@ func (m *Member) receiveCopy(from int, msg *message) {
 	switch source, lacks := m.wantedLog(); {
 	case msg.kind == kindWantCopy && m.log.position == source.Position && !m.congested(from):
 		sealed := m.Closed()
-		if m.copiesEarly() { // No frame is made of a seal that is not final, so its entries are all there is.
+		// A seal that is not final has no frame, so that second's entries are its only copy, and are sent too.
+		if m.copiesEarly() {
 			sealed = min(sealed, max(m.final, m.log.partialThrough, m.log.base.Second))
 		}
 		m.send(from, m.wholeLog(kindCopy, sealed))
 	case msg.kind == kindCopy && lacks && from == source.Seat && source.Position == epoch.Position{Term: msg.term.number, Index: msg.index} && msg.isLog(m.maxOpen()):
-		// That log has everything that was ever acknowledged from this one, which is so no longer needed as evidence.
+		// The wanted log has everything that was ever acknowledged from this one, so this one is no longer needed as evidence.
 		m.seen = m.evidence().Seen
 		m.log.replace(msg)
 		m.final, m.closing.attempt, m.closing.digests = min(m.final, m.Closed()), 0, nil
@@ -95,8 +104,8 @@ func (m *Member) receiveCopy(from int, msg *message) {
 	}
 }
 
-// sealedThrough returns the log as it would be if its open seconds were sealed as they stand, through last.
-// It leaves the member's own unchanged, since a close may yet choose another log.
+// sealedThrough returns the chain that the log would have if its open seconds were sealed as they stand, through last. It reports
+// false if they cannot be. It leaves the member's own log unchanged, since a close may yet choose another.
 func (m *Member) sealedThrough(last reading.Second) (l log, ok bool) {
 	l = log{base: m.log.base, seals: m.log.seals[:len(m.log.seals):len(m.log.seals)]}
 	if m.log.first == 0 || last > m.log.mark || m.log.unsaved.CutThrough > m.Closed() {
@@ -116,7 +125,8 @@ func (m *Member) sealedThrough(last reading.Second) (l log, ok bool) {
 	return l, true
 }
 
-// lastLink returns the head of the chosen log, or zero if it does not lead to the seals that others have seen.
+// lastLink returns the link of the chosen log at the copy's last second. It returns zero if the log cannot be sealed so far, or
+// contradicts a seal that another member has seen.
 func (m *Member) lastLink(c *epoch.Copy) epoch.Link {
 	l, ok := m.sealedThrough(c.Last)
 	for _, must := range c.Must {
@@ -129,7 +139,7 @@ func (m *Member) lastLink(c *epoch.Copy) epoch.Link {
 	return epoch.Link{}
 }
 
-// learnClose takes the last seals for final, if this log is one that leads to the record.
+// learnClose is called once the epoch is closed. If this log's open seconds lead to the record, it makes their seals final.
 func (m *Member) learnClose() {
 	record := m.row.Record
 	if m.closing.learnt || record.Second <= m.final {

@@ -52,8 +52,8 @@ type Host struct {
 	Config
 	members []*Member // in order of ID
 	dropped map[epoch.ID]bool
-	pending map[city.StationID]*epoch.Epoch // by group
-	former  map[epoch.ID][]epoch.Process    // for a pending epoch, the members of the one before
+	pending map[city.StationID]*epoch.Epoch // by group: an epoch that waits for a hand-over
+	former  map[epoch.ID][]epoch.Process    // for each pending epoch, the members of the one before, who alone may tell it to begin
 
 	disk      syncer
 	peers     []*peer
@@ -181,7 +181,8 @@ func (h *Host) Receive(now node.Now, from city.StationID, p *wire.Pair) {
 		if r.Failed || m == nil || m.row.Members == nil || from == h.Station {
 			continue
 		}
-		if 2*size(msg.entries) < len(p.Data) { // or they would hold on to memory that no quota counts
+		// Small entries are copied, or they would keep the whole message in memory, which no quota counts.
+		if 2*size(msg.entries) < len(p.Data) {
 			for i, e := range msg.entries {
 				msg.entries[i].Data = slices.Clone(e.Data)
 			}
@@ -225,8 +226,8 @@ func (h *Host) Round(now node.Now, next time.Duration) {
 // ExpectClosing says when all writers next commit what has missed the last round of its second. One sync then serves them all.
 func (h *Host) ExpectClosing(at time.Duration) { h.closingAt = at }
 
-// Advance sends what is new, and starts a sync. It changes no member's role, durable index or seals.
-// It returns the time on the monotonic clock at which it is next needed.
+// Advance sends what is new, and starts a sync. It changes no member's role, durable index or seals. It returns the time on the
+// monotonic clock at which it is next needed.
 func (h *Host) Advance(now node.Now) (wake time.Duration) {
 	wake = never
 	for _, m := range h.members {

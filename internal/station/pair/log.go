@@ -9,7 +9,8 @@ import (
 	"github.com/gridline/gridline/internal/station/pair/wal"
 )
 
-// Quotas for one epoch. A writer keeps to them, and a backup holds it to them and the headroom.
+// Quotas for one epoch's log. A writer keeps to them, and a backup refuses a batch that would pass them by more than the
+// headroom.
 const (
 	// MaxOpenBytes bounds the entries of the seconds that are not sealed, which a proposal has to carry.
 	MaxOpenBytes = 64 << 20
@@ -17,7 +18,8 @@ const (
 	MaxKeptBytes = 4 << 30
 	// MaxStandaloneGrowth bounds how much longer the open seconds' entries get by Config.Standalone. The station must keep to it.
 	MaxStandaloneGrowth = 128 << 20
-	// headroom is how far a log may be past those quotas: by that growth, and by the entries without which no seal could make room.
+	// headroom is how far a log may be past those quotas. It allows for MaxStandaloneGrowth, and for the entries of
+	// AppendForSeal, without which no second could be sealed to make room.
 	headroom = MaxStandaloneGrowth + MaxOpenBytes
 	// maxLogBytes bounds the entries of a proposal, or of a close's copy.
 	maxLogBytes = MaxOpenBytes + headroom
@@ -52,7 +54,9 @@ type second struct {
 	entries [][]byte // nil once they are only on disk
 	bytes   int
 	index   uint64 // of the newest entry that this member appended as the writer of its present term
-	unsure  bool   // only as stored by 0.8.0: it has entries that its writer did not know the backup to have had
+	// unsure is set only by a log that 0.8.0 stored. The second has entries that its writer did not know the backup to have (see
+	// Vouches).
+	unsure bool
 }
 
 // head is the link of the newest seal, which may not be final.
@@ -110,11 +114,13 @@ func (l *log) room() int {
 	return int(min(int64(MaxOpenBytes-open), MaxKeptBytes-l.keptBytes))
 }
 
+// add appends an entry to its second, and to what the disk is to be given.
 func (l *log) add(e wal.Entry) *second {
 	l.unsaved.Entries = append(l.unsaved.Entries, e)
 	return l.hold(e)
 }
 
+// hold appends an entry to its second in memory only.
 func (l *log) hold(e wal.Entry) *second {
 	s := l.seconds[e.Second]
 	if s == nil {
@@ -137,7 +143,7 @@ func (l *log) discard(which func(reading.Second) bool) {
 	l.unsaved.Entries = slices.DeleteFunc(l.unsaved.Entries, func(e wal.Entry) bool { return which(e.Second) })
 }
 
-// describe puts everything but the entries in a message.
+// describe puts the log's position, limits and seals in a message, but not its entries.
 func (l *log) describe(m *message) {
 	m.term.number, m.index = l.position.Term, l.position.Index
 	m.first, m.end, m.mark = l.first, l.end, l.mark
@@ -170,7 +176,8 @@ func (l *log) replace(m *message) {
 	}
 }
 
-// assure is for a log whose open seconds have been taken up as they stand, by a new term or a close.
+// assure clears unsure on the open seconds. It is called when a new term or a close takes them up as they stand, which makes
+// these entries the true ones.
 func (l *log) assure() {
 	for s, kept := range l.seconds {
 		kept.unsure = kept.unsure && s <= l.head().Second

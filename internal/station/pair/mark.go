@@ -6,6 +6,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
+// This file moves the writer's mark, and ends its epoch. The mark never passes the long ceiling, and passes the short one only as
+// far as all members have synced a note. That is how the coordinators can bound the seconds of an epoch whose members they cannot
+// reach.
+
 // raiseMark keeps the mark ahead of the clock as far as the ceilings allow, or ends the epoch if the row
 // asks for that. An epoch that has been resumed ends where the next epoch has been opened.
 func (m *Member) raiseMark(now node.Now) {
@@ -36,11 +40,12 @@ func (m *Member) raiseMark(now node.Now) {
 	}
 }
 
-// maxOpen bounds how far the mark is past the seals. So when clocks leap, neither a round nor a close has much to do.
+// maxOpen bounds how many seconds the mark may be past the seals. So even when the clocks leap far ahead, neither a round nor a
+// close has many seconds to seal at once.
 func (m *Member) maxOpen() reading.Second { return 64 + reading.Second(m.row.GracesMS[0]/1000) }
 
-// gatherNotes asks every member to sync a note of a second, and returns the newest of which all have one.
-// So a coordinator that has stopped any one member knows how far the others can go.
+// gatherNotes asks every member to sync a note of a second, and returns the newest second that all have noted. So a coordinator
+// that has stopped any one member knows how far the others can go.
 func (m *Member) gatherNotes(want reading.Second) reading.Second {
 	if want > m.note {
 		m.note = want
@@ -68,6 +73,7 @@ func (m *Member) Noted() reading.Second {
 	return all
 }
 
+// takeNote syncs the note that the writer asks for, unless it is too far ahead of the clock. The reply follows the sync.
 func (m *Member) takeNote(now node.Now, msg *message) {
 	if msg.link.Second > m.seen.Second && msg.link.Second <= msg.mark && m.near(now, msg.mark) {
 		m.seen = msg.link
@@ -86,8 +92,8 @@ func (m *Member) sendNoted() {
 	m.send(m.term.writer, msg)
 }
 
-// near reports whether a mark or note is one that a writer with the right time could have made.
-// When a disk is bad, the coordinator relies on this to bound what the disk has lost.
+// near reports whether a mark or a note is one that a writer with the right time could have made. Members refuse any other. So if
+// a disk has lost its mark or its note, the coordinator can still bound them by the clock.
 func (m *Member) near(now node.Now, s reading.Second) bool {
 	return s < m.log.first || s <= reading.SecondOf(m.host.Clock(now)+epoch.MaxLeadMS)
 }

@@ -35,7 +35,7 @@ type Member struct {
 	ceilings epoch.Ceilings
 
 	synced         stored // what is on disk
-	dirty, touched bool   // there is more for the disk; and it is worth a sync of its own
+	dirty, touched bool   // dirty: the disk lacks some change; touched: that change is worth a sync of its own
 
 	closesUntil time.Duration // it is expected to take part in closing commits until then
 
@@ -140,7 +140,7 @@ func (m *Member) Cut(through reading.Second) {
 		l.base, l.seals = base, l.seals[sealed-l.base.Second:]
 	}
 	if replaced := through > l.mark && (m.role == epoch.Spare || m.role == epoch.Stopped); through > m.final && !replaced {
-		through = m.final - reading.Second(m.host.Keep) // the later seconds may be compressed against the last Keep seconds
+		through = m.final - reading.Second(m.host.Keep) // The later seconds may be compressed against the last Keep sealed ones.
 	}
 	if through > l.unsaved.CutThrough {
 		l.discard(func(s reading.Second) bool { return s <= through })
@@ -148,6 +148,7 @@ func (m *Member) Cut(through reading.Second) {
 	}
 }
 
+// setRow takes the epoch's newest row, and begins, resumes or stops the member as the row says.
 func (m *Member) setRow(now node.Now, row *epoch.Epoch) {
 	isNew, resumed := m.row.Members == nil, row.FirstTerm() > m.row.FirstTerm()
 	m.row, m.seat = *row, row.Seat(m.host.Station)
@@ -179,7 +180,7 @@ func (m *Member) setRole(role epoch.Role) {
 	}
 }
 
-// begin starts the first term.
+// begin starts the epoch's first term at a second, unless the member has begun or stopped already.
 func (m *Member) begin(now node.Now, first reading.Second) {
 	if m.role != epoch.Waiting || first <= 0 {
 		return
@@ -209,6 +210,7 @@ func (m *Member) enter(now node.Now, t term) {
 	}
 }
 
+// finalize makes the seals up to a second final, and frees the memory of the entries that later seconds no longer need.
 func (m *Member) finalize(through reading.Second) {
 	if through > m.final {
 		m.final, m.dirty = through, true
@@ -220,7 +222,7 @@ func (m *Member) finalize(through reading.Second) {
 	}
 }
 
-// touch asks for a sync.
+// touch marks the member as changed, and asks for a sync soon.
 func (m *Member) touch() { m.dirty, m.touched = true, true }
 
 func (m *Member) message(k kind) message {
@@ -229,7 +231,8 @@ func (m *Member) message(k kind) message {
 
 func (m *Member) send(seat int, msg message) { m.host.send(m.row.Members[seat].Station, &msg) }
 
-// receive takes a message from the process that the row names for a seat.
+// receive takes a message from the process that the row names for a seat. News of a later term is followed first, and a sender
+// that is in an earlier term is told so.
 func (m *Member) receive(now node.Now, from int, msg *message) {
 	m.begin(now, msg.first)
 	seats := len(m.row.Members)
@@ -283,7 +286,7 @@ func (m *Member) advance(now node.Now) time.Duration {
 	return never
 }
 
-// wasSynced is called when the disk has more.
+// wasSynced is called when a sync has put the state s on the disk. It sends the replies that were waiting for that.
 func (m *Member) wasSynced(now node.Now, s stored) {
 	before := m.synced
 	m.synced = s
@@ -305,6 +308,8 @@ func (m *Member) wasSynced(now node.Now, s stored) {
 	}
 }
 
+// report returns the member's part of a heartbeat. Its links are at multiples of epoch.RecordPeriod, so that the coordinators can
+// compare two members' reports.
 func (m *Member) report() epoch.Report {
 	r := epoch.Report{ID: m.row.ID, Role: m.role, Term: m.term.number, Mark: m.writing.durable.mark, End: m.writing.durable.end}
 	if m.row.Fenced {

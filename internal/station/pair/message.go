@@ -13,12 +13,13 @@ import (
 type kind uint8
 
 const (
-	// From the writer to the backup. Each has the seals that are not yet acknowledged, which follow link.
-	kindBatch kind = iota // the entries, mark and end that make index
+	// From the writer to the backup. Each also carries the digests of the seals that are not yet acknowledged, which follow link.
+	kindBatch kind = iota // the entries, mark and end of the batch numbered index
 	kindProbe             // nothing new: index is the last that was sent
-	kindYield             // a probe from a writer whose disk has stalled, or that hears nobody
+	// a probe that asks the backup to take over, since the writer's disk has stalled or it hears nobody
+	kindYield
 
-	// From the backup. Index is synced, and link.Second is sealed.
+	// From the backup. It has synced the batch numbered index, and sealed link.Second.
 	kindAck
 	kindGap // asks for the batches after index again
 
@@ -29,9 +30,9 @@ const (
 
 	kindNote  // asks for a note of mark. Link is the newest final seal.
 	kindNoted // mark is synced as a note
-	kindBegin // from the writer of the epoch before
+	kindBegin // from the writer of the epoch before: this epoch begins at first
 
-	kindWantCopy // between the stations of a fenced epoch
+	kindWantCopy // between the stations of a fenced epoch: asks for the wanted log, which kindCopy brings
 	kindCopy
 	kindStored // what a member keeps on disk beside its entries
 )

@@ -6,8 +6,12 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// unsealed returns the second from which on no pair has sealed any, if this log has all that was durable. It is 0 if that cannot be told.
-// The seals themselves do not show it, since they are not synced.
+// A close may resume a fenced epoch instead of ending it. The epoch then goes on in a new term, from the log that the close
+// chose, and with the stations' present processes. So seconds that were still open stay open.
+
+// unsealed returns the first second from which on no pair can have sealed anything, provided that this log has all that was
+// durable. It is 0 if that cannot be told. The log's seals do not show it, since they are not synced. But a writer syncs a
+// certain entry before each seal (Config.MayBeSealed).
 func (m *Member) unsealed() reading.Second {
 	if m.host.MayBeSealed == nil {
 		return 0

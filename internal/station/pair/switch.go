@@ -12,7 +12,11 @@ import (
 	"github.com/gridline/gridline/internal/station/pair/wal"
 )
 
-// A proposal is repeated after proposalRetry, and as much again for each proposalBytes that the spare has to sync.
+// This file is the switch, in which one of the pair goes on with the spare. The member first asks whether the spare is willing
+// (watch.go). It then leaves its term for good, and proposes the next with its whole log. The spare accepts one proposal for each
+// term.
+
+// A proposal is repeated after proposalRetry, plus another proposalRetry for each proposalBytes that the spare has to sync.
 const proposalRetry, proposalBytes = 250 * time.Millisecond, 8 << 20
 
 // A question asks the spare whether it would replace a member that is overdue.
@@ -23,8 +27,9 @@ type question struct {
 	askedAt uint64
 }
 
-// answer replies if the spare is willing. What holds up the other member may hold up this disk too, and an idle disk shows
-// nothing. So unless it has synced since that member was due, it first does.
+// answer tells the asker that the spare is willing, if the spare has room, finds the mark plausible, and has a quicker disk than
+// the overdue member. Otherwise it says nothing. What holds up that member may hold up this disk too, and an idle disk shows
+// nothing. So unless the spare has synced since that member was due, it syncs first, and answers afterwards.
 func (m *Member) answer(now node.Now, q question) {
 	m.watch.question = nil
 	switch disk := &m.host.disk; {
@@ -39,7 +44,8 @@ func (m *Member) answer(now node.Now, q question) {
 	}
 }
 
-// propose leaves the term for good. Nothing is acknowledged in a term without both of its pair, so this log has all of it.
+// propose leaves the term for good, and asks the spare to form the next. Nothing is acknowledged in a term without both of its
+// pair, so this member's log has all that was acknowledged.
 func (m *Member) propose(now node.Now) {
 	m.setRole(epoch.Proposer)
 	m.watch.leftForSilence = !m.watch.lost
@@ -69,7 +75,8 @@ func (m *Member) congested(seat int) bool {
 	return m.host.Env.Queued(m.row.Members[seat].Station.Name()) > 16<<10
 }
 
-// Replaced returns the station that a writer has dropped from the pair. It may live unless its connection had closed.
+// Replaced returns the station that left the pair in the switch which began this writer's term. mayLive says that the station was
+// only silent, and that its connection had not broken. Both results are zero if there was no such switch.
 func (m *Member) Replaced() (station city.StationID, mayLive bool) {
 	if m.role != epoch.Writer || !m.HasSwitched() {
 		return 0, false
@@ -97,8 +104,9 @@ func (m *Member) wholeLog(k kind, sealed reading.Second) message {
 	return msg
 }
 
-// vote accepts a proposal for a term that is later than any that the member knows of. So it accepts one for each term,
-// and needs no disk to remember that, since a restart makes it another process.
+// vote accepts a valid proposal for a term later than any that the member knows of, and makes the member that term's backup. So
+// it accepts at most one proposal for each term. It needs no disk to remember that, since a restart makes it another process,
+// which has no vote.
 func (m *Member) vote(now node.Now, from int, msg *message) {
 	sealed := msg.link.Second + reading.Second(len(msg.digests))
 	inPair := m.role != epoch.Spare && msg.term.number == m.term.number+1
@@ -117,7 +125,8 @@ func (m *Member) learnTerm(now node.Now, t term) {
 	if won || t.writer != m.seat && t.backup != m.seat {
 		m.enter(now, t)
 	}
-	if won { // A dropped writer that lives can then send its routers on at once.
+	// If the writer that was dropped is alive, it can then send its routers to the new writer at once.
+	if won {
 		m.send(t.spare(), m.message(kindTerm))
 	}
 }

@@ -7,6 +7,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
+// This file is the pair's failure detector. Each of the pair has a deadline for the other's next message, and asks the spare to
+// step in once that has passed. A wrong suspicion costs only a switch.
+
 // None of these times bears on safety.
 const (
 	never = time.Duration(1 << 62)
@@ -14,21 +17,25 @@ const (
 	// A message may be late by minPatience, plus an allowance for the link's round trips, before its sender is suspected.
 	minPatience = 150 * time.Millisecond
 	maxPatience = 2 * time.Second
-	// For calmPeriod after a term has begun it may be later by calmPatience, so that switches on busy machines do not feed on each other.
+	// For calmPeriod after a term has begun, a message may be later by calmPatience, so that one switch on a busy machine does
+	// not cause the next.
 	calmPeriod   = 5 * time.Second
 	calmPatience = 550 * time.Millisecond
-	// On a machine that is short of cores it may be later by crowdedPatience. An idle spare always seems quicker there, but a switch
-	// only moves the load to it, and has the open seconds decoded and sent again.
+	// On a machine that is short of cores, a message may be later by crowdedPatience. An idle spare always seems quicker there,
+	// but a switch only moves the load to it, and has the open seconds decoded and sent again.
 	crowdedPatience = time.Second
 
 	// probeDelay is how long after a round or seal was due a writer that has sent neither shows that it is alive.
 	probeDelay = minPatience / 2
-	idleProbe  = 250 * time.Millisecond // between probes, while no round is due
-	maxSilence = time.Second            // that a writer may announce
-	retry      = 100 * time.Millisecond // between questions to the spare
-	deafAfter  = 800 * time.Millisecond // longer than the usual time between another writer's rounds
+	idleProbe  = 250 * time.Millisecond // the time between probes, while no round is due
+	maxSilence = time.Second            // the longest silence that a writer may announce
+	retry      = 100 * time.Millisecond // the least time between questions to the spare
+	// A writer that has heard nobody for deafAfter may itself be cut off. It is longer than the usual time between another
+	// writer's rounds.
+	deafAfter = 800 * time.Millisecond
 
-	// A writer has this long to hear that its epoch is to end, which is well before the coordinators give up on it.
+	// A backup replaces a writer that has not ended its epoch within endingPatience of the row asking for that. The coordinators
+	// would give up on the epoch much later.
 	endingPatience = 10 * time.Second
 
 	// A batch of over largeBatch bytes is given the time that it takes at leastRate bytes a second. Round trips then show what it really takes.
@@ -43,11 +50,11 @@ type watch struct {
 	calmUntil  time.Duration
 	retryAt    time.Duration
 	roundAt    time.Duration // on a backup: when the writer's next round is due
-	obeyedAt   time.Duration // on a backup: when the writer last owed the epoch no end
+	obeyedAt   time.Duration // on a backup: the last time at which the writer did not owe the epoch an end
 
-	question       *question     // on a spare: one that waits for a sync
-	spareTook      time.Duration // to be willing
-	leftForSilence bool          // its last proposal was not for a broken connection
+	question       *question     // on a spare: a question that is answered after the next sync
+	spareTook      time.Duration // how long the spare took to say that it was willing
+	leftForSilence bool          // the member's last proposal was for silence, and not for a broken connection
 
 	roundTrip, deviation time.Duration // without the time of the sync; smoothed as in TCP
 }
@@ -81,7 +88,8 @@ func (w *watch) expect(now node.Now) {
 	}
 }
 
-// waitAgain is for a member that was itself held up, since the same may have held up its partner. It works once for each deadline.
+// waitAgain extends a deadline that has passed while this member was itself held up, since the same cause may have held up its
+// partner. Each deadline is extended only once.
 func (w *watch) waitAgain(now node.Now) {
 	if now.Mono >= w.deadline && w.deadline != w.extendedTo {
 		w.deadline = now.Mono + w.patience()
@@ -89,6 +97,8 @@ func (w *watch) waitAgain(now node.Now) {
 	}
 }
 
+// heardWriter sets a backup's next deadline, by when the writer says that it will speak again. A writer that yields is overdue at
+// once, or when the calm period ends.
 func (w *watch) heardWriter(now node.Now, msg *message) {
 	w.lost, w.roundAt = false, now.Mono+msg.nextRound
 	if msg.kind == kindYield {
@@ -118,12 +128,15 @@ func (m *Member) HearsBackup(now node.Now) bool {
 	return m.role == epoch.Writer && now.Mono-m.host.peer(m.Backup()).clock.heardAt <= maxPatience
 }
 
-// suspects reports whether the member would rather go on with the spare. A member whose own disk is slow leaves the decision to its partner.
+// suspects reports whether the member would rather go on with the spare than with its overdue partner. A member whose own disk is
+// slow leaves the decision to its partner.
 func (m *Member) suspects(now node.Now) bool {
 	inPair, overdue := m.role == epoch.Writer || m.role == epoch.Backup, m.watch.overdue(now)
 	return inPair && m.row.MayPair(m.seat, m.term.spare()) && overdue >= 0 && m.host.disk.beats(now, overdue)
 }
 
+// overdue returns by how long the partner has missed its deadline, which is negative before then. A broken connection counts as
+// long overdue.
 func (w *watch) overdue(now node.Now) time.Duration {
 	if w.lost {
 		return max(now.Mono-w.deadline, 2*maxPatience)
@@ -136,10 +149,11 @@ func (w *watch) isQuicker(now node.Now, askedAt time.Duration) bool {
 	return 2*(now.Mono-askedAt) < w.patience()+w.overdue(now)
 }
 
-// watchPartner asks the spare before it stops, so that it does not stop for a spare that is dead.
+// watchPartner asks the spare whether it is willing, once the partner is overdue, and returns when to look again. Leaving the
+// term cannot be undone, so the member must not leave it for a spare that is dead.
 func (m *Member) watchPartner(now node.Now) time.Duration {
 	w := &m.watch
-	if now.Mono-w.deadline > probeDelay && w.retryAt <= w.deadline { // It has slept through the deadline.
+	if now.Mono-w.deadline > probeDelay && w.retryAt <= w.deadline { // This member has itself slept through the deadline.
 		w.waitAgain(now)
 	}
 	if w.overdue(now) < 0 {

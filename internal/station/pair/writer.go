@@ -22,14 +22,14 @@ type batch struct {
 // writing is what only a writer needs. It is emptied whenever the role changes.
 type writing struct {
 	batches []batch // not yet durable, oldest first
-	open    bool    // the last can still grow, and has not been sent
-	bytes   int     // of their entries
-	durable batch   // the newest that is on both disks, without its entries
+	open    bool    // the last batch can still grow, and has not been sent
+	bytes   int     // the size of those batches' entries
+	durable batch   // the newest batch that is on both disks, without its entries
 
 	acked      uint64 // the backup has synced the batches before this index
 	sealsSent  reading.Second
 	sealsAcked reading.Second
-	notes      [3]reading.Second // that the others have synced, by seat
+	notes      [3]reading.Second // by seat: the newest note that each other member has synced
 
 	speakAt  time.Duration // the backup is owed a message by then
 	resendAt time.Duration // no batch is sent again before then
@@ -100,8 +100,8 @@ func (m *Member) Settled(s reading.Second) bool {
 	return m.Durable() != 0 && s <= m.writing.durable.mark && (kept == nil || kept.index <= m.Durable())
 }
 
-// Seal seals the second after Closed, and fails unless that is settled. The backup takes the seal only once its clock has
-// about reached the end of the second's grace.
+// Seal seals the second after Closed, and reports false unless that second is Settled. The backup takes the seal only once its
+// clock has about reached the end of the second's grace.
 func (m *Member) Seal(digest epoch.Hash) bool {
 	if !m.Settled(m.Closed() + 1) {
 		return false
@@ -135,7 +135,8 @@ func (m *Member) sendBatch(now node.Now, b *batch) {
 	m.sendToBackup(now, msg)
 }
 
-// announce goes ahead of a large batch, in a message of its own. Each of the pair would otherwise take the time that the batch needs for the other's silence.
+// announce sends a probe ahead of a large batch, in a message of its own, and says how long the batch may take. Each of the pair
+// would otherwise mistake that time for the other's silence.
 func (m *Member) announce(now node.Now, index uint64, transit time.Duration) {
 	msg := m.message(kindProbe)
 	msg.index, msg.next, msg.nextRound, msg.patience = index-1, transit, m.host.roundAt-now.Mono, m.watch.patience()
@@ -164,7 +165,8 @@ func (m *Member) probe(now node.Now) {
 	m.sendToBackup(now, msg)
 }
 
-// sendToBackup adds the seals, and says when the next message is due. So the rounds and seals serve as heartbeats.
+// sendToBackup adds the unacknowledged seals to a message, says when the next message is due, and sends it. So the messages of
+// rounds and seals serve as heartbeats.
 func (m *Member) sendToBackup(now node.Now, msg message) {
 	w := &m.writing
 	msg.link, msg.digests = m.log.sealsAfter(w.sealsAcked)
@@ -189,6 +191,8 @@ func (m *Member) awaitsAck() bool {
 	return w.acked <= m.log.position.Index || w.sealsAcked < w.sealsSent
 }
 
+// acknowledged takes the backup's ack, or its report of a gap. An ack makes seals final, and batches durable once this member has
+// synced them too.
 func (m *Member) acknowledged(now node.Now, msg *message) {
 	w := &m.writing
 	m.watch.lost = false
@@ -230,7 +234,8 @@ func (m *Member) resend(now node.Now, after uint64) {
 	}
 }
 
-// settle finds out what is on both disks in this term.
+// settle moves durable on past the batches that both of the pair have synced in this term. If that makes the epoch's end durable,
+// the next epoch is told to begin.
 func (m *Member) settle(now node.Now) {
 	w := &m.writing
 	ended := w.durable.end != 0

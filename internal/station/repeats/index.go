@@ -1,10 +1,12 @@
 // Package repeats is a writer's exact index of the readings that its group has saved, by their own seconds.
 //
-// It tells a repeat from a new reading, and knows the age at which the first copy was saved. Each second has a hash table of whole
-// identities (table.go). When those take too much memory, the old and large ones are written to files (spill.go), which are searched
-// in the background (search.go). A filter spares most new readings that search.
+// It tells a repeat from a new reading, and knows the age at which the first copy was saved. Each second is a small
+// log-structured merge tree. New readings go into a hash table of whole identities (table.go). When the tables take too much
+// memory, the old and large ones are spilled: frozen, and written to a file as an immutable run (spill.go). Runs are searched in
+// the background (search.go), and a Bloom filter for each run spares most new readings that search.
 //
-// An index holds only copies of what the group's arrivals have. Nothing is synced, and its files are removed when the station starts.
+// An index holds only copies of what the group's arrivals have. Nothing is synced, and its files are removed when the station
+// starts.
 package repeats
 
 import (
@@ -24,7 +26,8 @@ type Age uint16
 // Absent stands for the age of a reading that the index lacks. It is above every other.
 const Absent Age = math.MaxUint16
 
-// A Key is the identity of a reading. Its hash and its place together lose nothing of the vehicle, the millisecond and the position.
+// A Key is the identity of a reading. place has its position and millisecond, and hash is a one-to-one function of its vehicle,
+// given the place. So two keys are equal only for the same reading.
 type Key struct {
 	Second      reading.Second
 	hash, place uint64
@@ -39,7 +42,7 @@ type Index struct {
 	cached  [256]*second   // by the low byte of the second
 	oldest  reading.Second // earlier seconds have been forgotten
 	bytes   int            // of the tables and filters
-	warmth  uint32         // keeps the loads of warm from being left out as useless
+	warmth  uint32         // takes the results of prefetching loads, so that the compiler does not remove them
 
 	usual usualAge
 	spilling
@@ -49,9 +52,9 @@ type Index struct {
 type second struct {
 	at reading.Second
 	table
-	frozen  table // is being written
+	frozen  table // a table that is being written to the disk
 	runs    []*run
-	version Version // of the index when the runs last changed
+	version Version // the index's version when the runs last changed
 }
 
 func (s *second) allBytes() int {
@@ -94,7 +97,7 @@ func (x *Index) fillKeys(keys []Key, b packed.Batch, first int) []Key {
 		r := b.At(first + i)
 		place := uint64(r.Cell(x.grid, block))<<fieldBits | r.Fields>>packed.SpeedBits%(1<<fieldBits)
 		high, low := bits.Mul64(place^salt, odd)
-		hash := (r.Vehicle ^ high ^ low) * odd // Each step with the vehicle can be undone.
+		hash := (r.Vehicle ^ high ^ low) * odd // Each step is one-to-one in the vehicle, so no two vehicles collide.
 		keys[i] = Key{b.SecondOf(first + i), (hash ^ hash>>32) * odd, place}
 	}
 	return keys
@@ -102,13 +105,14 @@ func (x *Index) fillKeys(keys []Key, b packed.Batch, first int) []Key {
 
 const warmedAtOnce = 128
 
-// warm loads the slots of some keys into the processor's cache. Each is a miss, and in a loop of their own many are under way at once.
+// warm prefetches the slots of some keys into the processor's cache. Each load is a miss, and in a loop of their own many are
+// under way at once.
 func (x *Index) warm(keys []Key) {
 	var slots [2 * warmedAtOnce]*uint32
 	n := 0
 	for _, k := range keys {
 		if s := x.find(k.Second); s != nil && len(s.slots) > 0 {
-			at := spread(k.hash, len(s.slots)) // The search may go on into the next line.
+			at := spread(k.hash, len(s.slots)) // The probe may go on into the next cache line, so that is loaded too.
 			slots[n], slots[n+1], n = &s.slots[at], &s.slots[min(at+8, len(s.slots)-1)], n+2
 		}
 	}
@@ -119,7 +123,8 @@ func (x *Index) warm(keys []Key) {
 	x.warmth = sum
 }
 
-// Get returns the age of a reading that is in memory.
+// Get returns the age at which a reading was saved, or Absent. It looks only in memory, so a second that has been Spilled needs a
+// Search too.
 func (x *Index) Get(k Key) Age {
 	s := x.find(k.Second)
 	if s == nil {
@@ -142,7 +147,8 @@ func (x *Index) make(at reading.Second) *second {
 	if s == nil && at >= x.oldest {
 		s = &second{at: at}
 		x.seconds[at] = s
-		// It will probably get as many readings as earlier seconds have by now. To grow by steps would cost as much as to fill it.
+		// The table starts with room for as many readings as earlier seconds have by now. To grow it by steps would cost as much
+		// as to fill it.
 		x.bytes += s.reserve(max(x.Len(at-8), x.Len(at-32), x.Len(at-64)))
 	}
 	return s

@@ -13,7 +13,8 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Version returns the index's version. A search that is made now covers every second for which Spilled returns no more.
+// Version returns the index's version. A search that is made now, together with Get, covers a second for as long as Spilled
+// returns no higher version for it.
 func (x *Index) Version() Version { return x.version }
 
 // Spilled returns the version in which some of a second's readings last left memory, or 0 if none has.
@@ -37,8 +38,8 @@ type probe struct {
 // Empty reports whether the search needs no disk, and so need not be run.
 func (s *Search) Empty() bool { return len(s.probes) == 0 }
 
-// Seek adds a batch's readings to a search, which will lower each reading's age to the age that
-// the disk has for it. It leaves out readings that the filters show to be new.
+// Seek adds a batch's readings to a search. Running the search lowers each reading's entry in ages to the age that the disk has
+// for it. Seek leaves out the readings that the filters show not to be on disk.
 func (x *Index) Seek(search *Search, b packed.Batch, ages []Age) {
 	before := len(search.probes)
 	var key [1]Key
@@ -50,7 +51,7 @@ func (x *Index) Seek(search *Search, b packed.Batch, ages []Age) {
 			}
 		}
 	}
-	// Each test misses the processor's cache, and in a loop of their own many are under way at once.
+	// This loop only prefetches the filters' words. Each is a cache miss, and here many are under way at once.
 	for _, p := range search.probes[before:] {
 		if f := p.run.filter; len(f) > 0 {
 			x.warmth += uint32(f[spread(p.key.hash, len(f))])
@@ -63,7 +64,7 @@ func (x *Index) Seek(search *Search, b packed.Batch, ages []Age) {
 // Run makes the search. It is for the background. After an error the index is of no further use.
 func (s *Search) Run() (err error) {
 	bucketOf := func(p *probe) int { return spread(p.key.hash, len(p.run.ends)) }
-	slices.SortFunc(s.probes, func(a, b probe) int { // A backlog that is sent again has many readings in each bucket.
+	slices.SortFunc(s.probes, func(a, b probe) int { // Sorting lets one read serve all probes of a bucket, of which a resent backlog has many.
 		if a.run != b.run {
 			return cmp.Or(cmp.Compare(a.run.file.number, b.run.file.number), cmp.Compare(a.run.offset, b.run.offset))
 		}

@@ -39,7 +39,7 @@ type Folder struct {
 func Open(d disk.Folder, env node.Env, salt uint64) (*Folder, error) {
 	names, err := d.List()
 	for _, name := range names {
-		_ = d.Remove(name) // or it is overwritten, or removed at the next start
+		_ = d.Remove(name) // If this fails, the file is overwritten, or removed at the next start.
 	}
 	return &Folder{disk: d, env: env, salt: salt}, err
 }
@@ -63,7 +63,7 @@ type file struct {
 	disk.File    // nil until the first write has made it
 	number       uint64
 	size         int64
-	from, newest reading.Second // the newest second of the files before it, and its own
+	from, newest reading.Second // the newest second of the files before this one, and the newest of this one
 }
 
 func fileName(number uint64) string { return fmt.Sprintf("%010d.index", number) }
@@ -72,7 +72,7 @@ func fileName(number uint64) string { return fmt.Sprintf("%010d.index", number) 
 type run struct {
 	file   *file
 	offset int64
-	ends   []uint32 // by bucket: the rows up to its end
+	ends   []uint32 // by bucket: how many rows there are up to its end
 	filter filter   // empty once it has been dropped
 }
 
@@ -95,8 +95,9 @@ type part struct {
 	made   *run
 }
 
-// Spill starts to write tables to the disk, and drops filters, if they take more than some bytes. If it is eager, it also does so with
-// those that few readings will need (usual.go). It returns the failure of the last write.
+// Spill keeps the index within limit bytes, by starting to write tables to the disk and by dropping filters. With eager, it also
+// does so with the tables and filters that few readings will need (usual.go). It returns the error of the last write, if that
+// failed.
 //
 // Only a call of Spill moves readings out of memory. So a search that is made between two calls holds until the next.
 func (x *Index) Spill(limit int, eager bool, newest reading.Second) error {
@@ -121,6 +122,7 @@ func (x *Index) Spill(limit int, eager bool, newest reading.Second) error {
 	return nil
 }
 
+// takeUp replaces the frozen tables of a finished write, and the runs that it merged, by the new runs.
 func (x *Index) takeUp(w *write) {
 	x.version++
 	w.file.size = w.size
@@ -158,6 +160,8 @@ func (x *Index) items(above int64, newest reading.Second) (items []item) {
 	return items
 }
 
+// startWrite frees the heaviest items until the index is below the limit, and then those that weigh more than heaviest and are
+// past the usual age. It drops filters at once, and writes tables in the background.
 func (x *Index) startWrite(limit int, heaviest int64, newest reading.Second) {
 	above, excess, room := heaviest, 0, spilledAtOnce
 	if x.bytes > limit {
@@ -189,11 +193,12 @@ func (x *Index) startWrite(limit int, heaviest int64, newest reading.Second) {
 	})
 }
 
+// freeze sets a second's table aside to be written, and chooses the runs to merge with it.
 func (s *second) freeze() part {
-	if s.frozen.bytes() == 0 { // Otherwise its last write has failed.
+	if s.frozen.bytes() == 0 { // Otherwise the table from a failed write is still frozen.
 		s.frozen, s.table = s.table, table{}
 	}
-	// Each run is left over twice as long as the next, so that a second has few.
+	// The newest runs are merged until the one before is over twice as long as the result, so that a second has few runs.
 	kept, rows := len(s.runs), s.frozen.count
 	for ; kept > 0 && s.runs[kept-1].len() <= 2*rows; kept-- {
 		rows += s.runs[kept-1].len()
@@ -275,7 +280,8 @@ func (w *write) run(d disk.Folder) error {
 	return nil
 }
 
-// encode returns the buckets of some rows, in b's memory, and makes the run's ends and filter.
+// encode sorts some rows into buckets with a counting sort, and returns the buckets in b's memory. It also makes the run's ends
+// and filter.
 func (r *run) encode(b []byte, chunks [][]row) []byte {
 	rows := 0
 	for _, chunk := range chunks {

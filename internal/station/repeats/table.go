@@ -23,8 +23,9 @@ func spread(hash uint64, n int) int {
 	return int(high)
 }
 
-// A table keeps its rows in the order of their arrival, and finds them by a hash table of slots, with linear probing.
-// So a new reading costs one miss of the processor's cache, in a quarter of the memory. The zero value is empty.
+// A table keeps its rows in the order of their arrival, and finds them by a hash table of 4-byte slots, with linear probing. So a
+// new reading costs one miss of the processor's cache, and that within the slots, which are about a quarter of the memory. The
+// zero value is empty.
 type table struct {
 	chunks [][]row // of chunkRows each, but for the last
 	count  int
@@ -108,7 +109,8 @@ func (t *table) addRoom() int {
 	return t.bytes() - before
 }
 
-// reserve grows the table so that a quarter of the slots stay free after more further rows. It returns the bytes that it has added.
+// reserve grows the table, if need be, so that a quarter of the slots stay free once the given number of rows are added. It
+// returns by how many bytes the table has grown.
 func (t *table) reserve(more int) int {
 	if 4*(t.count+more) <= 3*len(t.slots) {
 		return 0
@@ -159,7 +161,7 @@ func filterBits(hash uint64) uint64 {
 
 func (f filter) add(hash uint64) { f[spread(hash, len(f))] |= filterBits(hash) }
 
-// passes is true of every hash if the filter is empty.
+// passes reports whether the filter may have a hash. A filter that has been dropped passes every hash.
 func (f filter) passes(hash uint64) bool {
 	return len(f) == 0 || filterBits(hash)&^f[spread(hash, len(f))] == 0
 }

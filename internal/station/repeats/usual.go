@@ -6,12 +6,13 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// With a long late_s every reading goes to the disk in the end, so an early write costs no further bytes. But the readings that come
-// afterwards make a second run, and their repeats must be read from the disk. So a second stays in memory until seven in eight have come.
+// With a long late_s every reading goes to the disk in the end, so writing a second early costs no further bytes. But the
+// readings of that second that come afterwards make a second run, and their repeats must be looked up on the disk. So a second
+// stays in memory until it has reached the usual age, by which seven in eight readings have come.
 
 const (
 	leastUsualAge, mostUsualAge = 8, 120
-	// leastWeight spares a small group many small writes.
+	// An item that weighs less than leastWeight is not spilled early, which spares a small group many small writes.
 	leastWeight = 256 << 10
 	never       = math.MaxInt64
 )
@@ -19,7 +20,7 @@ const (
 // A usualAge follows the age that one in eight of the readings exceeds.
 type usualAge struct {
 	age        reading.Second
-	all, older int // readings since it was adjusted
+	all, older int // the readings since the last adjustment, and those of them that were older than age
 	adjustedAt reading.Second
 }
 
@@ -28,7 +29,7 @@ func (u *usualAge) note(age Age) {
 	u.older += int(uint64(u.age-reading.Second(age)) >> 63)
 }
 
-// adjust takes a step once a second, and reports whether it has.
+// adjust moves the age one second towards its aim, once for each new second. It reports whether it has done so now.
 func (u *usualAge) adjust(newest reading.Second) bool {
 	if newest == u.adjustedAt {
 		return false
@@ -42,7 +43,8 @@ func (u *usualAge) adjust(newest reading.Second) bool {
 	return true
 }
 
-// heaviestKept returns the weight above which an item leaves memory once it is past the usual age: a quarter of a whole second's at that age.
+// heaviestKept returns the weight above which an item leaves memory once it is past the usual age. That is a quarter of what a
+// whole second's table weighs at that age.
 func (x *Index) heaviestKept(newest reading.Second) int64 {
 	rows := 0
 	for at := newest - x.usual.age; at < newest-x.usual.age+leastUsualAge; at++ {

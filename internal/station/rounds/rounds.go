@@ -1,20 +1,21 @@
 // Package rounds is a station's schedule.
 //
-// A station's cost lies in its wake-ups, messages and syncs, and hardly depends on the number of readings. So stations
-// work in rounds, by default two a second. A round has two steps: routers forward their batches, and a little later
-// leaders commit them. One round falls about half way through each grace, when nearly all of the second has arrived.
+// A station's cost lies in its wake-ups, messages and syncs, and hardly depends on the number of readings. So stations work in
+// rounds, by default two a second. A round has two steps: routers forward their batches, and a little later writers commit them.
+// One round falls about half way through each grace, when nearly all of the second has arrived.
 //
-// The end of a grace has steps of its own, which cost little unless readings have come since that round. Routers sweep those on while
-// even a slow link has time, and close the second by forwarding what is left of it. Then leaders seal it. With the default settings:
+// The end of a grace has three steps of its own, which cost little unless readings have come since that round. At the sweep,
+// routers forward such readings early enough for a slow link. At the close, they forward whatever is left of the second. Then
+// writers seal it. With the default settings:
 //
 //	ms after a second's end   215      250     350    450    500   715      750
 //	                          forward  commit  sweep  close  seal  forward  commit
 //
-// Stations that share a machine would queue for its cores and its disk if they all committed at once. So each
-// round crosses the city as a wave, in which neighbours are nearly in step, and so are a group's members (see city.City.Phase).
+// Stations that share a machine would queue for its cores and its disk if they all committed at once. So each round crosses the
+// city as a wave, in which neighbours are nearly in step, and so are a group's members (see city.City.Phase).
 //
-// A short grace ends while readings are still pouring in, so a round within it would only be repeated at the close.
-// If a late_s can save what goes astray, the close is therefore itself a round.
+// A short grace ends while readings are still pouring in, so a round within it would only be repeated at the close. If a late_s
+// can save the readings that miss the seal, the close is therefore itself a round.
 package rounds
 
 import (
@@ -30,7 +31,8 @@ import (
 const (
 	// ForwardMargin is how long before a commit the batches for it are sent. It covers a link's delay, and the wait for a core.
 	ForwardMargin = 35 * time.Millisecond
-	// CloseMargin is the same for a seal. It is longer, because a batch that misses a seal is late.
+	// CloseMargin is how long before a seal its last batches are sent. It is longer than ForwardMargin, because a batch that
+	// misses a seal is late.
 	CloseMargin = 50 * time.Millisecond
 	// SweepMargin is how long before its seal a reading must reach a station, to be saved over a slow link or on a busy machine.
 	SweepMargin = 150 * time.Millisecond
@@ -45,11 +47,12 @@ const (
 // The following times are in milliseconds. With a grace shorter than fullGrace they shrink in proportion.
 const (
 	fullGrace = 500
-	// A round takes this long to cross the city, or less where adjacent stations would be more than twice maxStep apart.
+	// A round takes maxCrossing to cross the city. In a city of few groups it takes less, so that adjacent stations are no more
+	// than twice maxStep apart.
 	maxCrossing = 130
 	maxStep     = 7
-	// It has crossed crossedAtMiddle of the city half way through the grace. Slow radios need the time before
-	// the first commit, and mergers the time after the last.
+	// Half way through the grace, the round has crossed the fraction crossedAtMiddle of the city. Slow radios need the time
+	// before the first commit, and mergers the time after the last.
 	crossedAtMiddle = 0.3
 )
 
@@ -58,7 +61,7 @@ type Schedule struct {
 	ForwardAt, CommitAt, SweepAt, CloseAt, SealAt time.Duration // on the monotonic clock
 
 	pacer           city.StationID // the station whose phase the rounds have
-	groups          int            // that have shards
+	groups          int            // about how many groups have shards
 	view            *view.View
 	grace, interval int64 // ms
 
@@ -69,7 +72,7 @@ type Schedule struct {
 	committedAt time.Duration
 
 	sealing       reading.Second // the second whose grace ends at SealAt
-	swept, closed reading.Second // the last for which Swept and Closed were called
+	swept, closed reading.Second // the last seconds for which Swept and Closed were called
 }
 
 // New returns a station's schedule, which follows the wall clock until the first call of Next.
@@ -125,10 +128,10 @@ func (s *Schedule) JoinNeighbours(now node.Now) {
 // Forwarded records that the round's first step is done.
 func (s *Schedule) Forwarded() { s.ForwardAt = Never }
 
-// ExtraCommitAt returns when a batch that arrives now must be committed, or Never if it can wait for a round.
-// All that have missed their second's last round share one commit, half way from the close to the seal.
+// ExtraCommitAt returns when a batch that arrives now must be committed, or Never if it can wait for a round. All the batches
+// that have missed their second's last round share one commit, the closing commit.
 func (s *Schedule) ExtraCommitAt(now node.Now, second reading.Second, missedLastRound bool) time.Duration {
-	// It was probably meant for the last round, and was held up on its way.
+	// A batch that comes just after a round was probably meant for it, and was held up on its way.
 	heldUp := now.Mono-s.committedAt < (s.CommitAt-s.committedAt)/8
 	closingCommit := s.ClosingCommit()
 	inTime := now.Mono < closingCommit+ExtraCommitWait/2 // A batch that came during a nap is read only when the commit is due.
@@ -146,7 +149,8 @@ func (s *Schedule) NextRound(now node.Now, writer city.StationID) time.Duration 
 	return s.nextRound(now, s.lead(writer), s.interval)
 }
 
-// ClosingCommit returns the time half way from the coming close to its seal.
+// ClosingCommit returns when writers commit the batches that routers send at the coming close: half way from the close to the
+// seal.
 func (s *Schedule) ClosingCommit() time.Duration { return s.SealAt - s.closeMargin()/2 }
 
 // LastCommit returns when a writer with a late_s takes the last readings of the coming seal's second. Later ones are saved as delayed readings.
@@ -195,7 +199,7 @@ func (s *Schedule) NextSeal(now node.Now) {
 	if s.closed != s.sealing {
 		s.CloseAt = s.SealAt - s.closeMargin()
 	}
-	// A late_s saves what a slow link brings too late.
+	// With a late_s there is no sweep, since what a slow link brings too late is saved as delayed readings.
 	if s.swept != s.sealing && s.grace > SweepMargin.Milliseconds() && s.view.City.Schedule.Late() == 0 {
 		s.SweepAt = s.SealAt - SweepMargin
 	}

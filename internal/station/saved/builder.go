@@ -15,12 +15,16 @@ import (
 	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
+// A frame has its readings in order of cell, and within a cell in order of speed. This file sorts each block with two passes of a
+// stable counting sort, first by speed and then by cell: a radix sort. Ties keep the order of the log, so every member makes the
+// same bytes.
+
 // A Builder turns saved readings into a frame's columns. It keeps its memory from one second to the next.
 type Builder struct {
-	Shares  []frame.Share // memory for the shares that it returns, or that the caller has it fill
-	Cohorts bool          // each reading gets its vehicle's cohort
+	Shares  []frame.Share // memory for the shares that the builder returns, or that the caller passes to Fill
+	Cohorts bool          // whether each reading's attributes get its vehicle's cohort
 
-	columns frame.Share // of all blocks, end to end
+	columns frame.Share // the columns of all blocks, end to end
 	extents []extent    // in order of cell
 	use     highwater.Mark
 }
@@ -32,7 +36,7 @@ type extent struct {
 	block      int32
 }
 
-// A sorter has the memory that one block needs on the way.
+// A sorter has the scratch memory for sorting one block.
 type sorter struct {
 	distinct          recordSet
 	rest              packed.Batch // the distinct readings of the unsorted batches
@@ -40,12 +44,12 @@ type sorter struct {
 	attributesBySpeed []reading.Attributes
 	agesBySpeed       []uint16
 	tagsBySpeed       []reading.Tag
-	starts            [1 << packed.SpeedBits]uint32 // by speed; all 0 between uses
+	starts            [1 << packed.SpeedBits]uint32 // the counting sort's counters, by speed; all 0 between uses
 }
 
 var sorters = sync.Pool{New: func() any { return new(sorter) }}
 
-// readingsPerCore take long enough to be worth waking one.
+// readingsPerCore is how many readings take long enough to be worth waking another core.
 const readingsPerCore = 32 << 10
 
 // EachBlock calls f with each number below blocks, on as many cores as suit their readings.
@@ -57,7 +61,7 @@ func EachBlock(readings, blocks int, f func(int)) {
 	parallel.For(cores, blocks, f)
 }
 
-// builders lets all of a station's groups share one.
+// builders is a pool, so that all of a station's groups share one builder's memory.
 var builders = sync.Pool{New: func() any { return new(Builder) }}
 
 // NewBuilder returns a builder, which is to be released.
@@ -91,7 +95,8 @@ func (b *Builder) Delayed(r Readings, g *grid.Grid) []frame.Share {
 	return b.sharesOf(r, g, 0)
 }
 
-// Punctual is Fill without the shares of empty cells. The shares that it returns have all slots.
+// Punctual returns a share for each cell that has some punctual readings, in order. Unlike Fill, it makes the shares itself, and
+// gives each all slots.
 func (b *Builder) Punctual(r Readings, g *grid.Grid, salt uint64) []frame.Share {
 	b.columns.Ages = b.columns.Ages[:0]
 	return b.sharesOf(r, g, salt)
@@ -166,7 +171,8 @@ func (b *sorter) distinctOf(s *block, salt uint64) []packed.Batch {
 	return append(slices.Clip(s.sorted), b.rest)
 }
 
-// sortBySpeed orders the fields and attributes of some readings, with a stable counting sort. It returns how many each cell has.
+// sortBySpeed is the sort's first pass: it copies some readings into the sorter's arrays in order of speed. It returns how many
+// each cell has, for the second pass.
 func (b *sorter) sortBySpeed(batches []packed.Batch, hasAttributes, hasTags, withCohorts, hasAges bool) (cells [packed.BlockCells]uint32) {
 	var fastest reading.Speed
 	n := 0
@@ -193,6 +199,7 @@ func (b *sorter) sortBySpeed(batches []packed.Batch, hasAttributes, hasTags, wit
 	return cells
 }
 
+// count adds a batch's readings to the counts by speed and by cell, and returns the highest speed.
 func count(batch packed.Batch, speeds *[1 << packed.SpeedBits]uint32, cells *[packed.BlockCells]uint32) (fastest reading.Speed) {
 	packed.Warm(batch)
 	for r := range batch.All() {
@@ -203,6 +210,7 @@ func count(batch packed.Batch, speeds *[1 << packed.SpeedBits]uint32, cells *[pa
 	return fastest
 }
 
+// scatter copies each reading of a batch to the next place for its speed.
 func scatter(batch packed.Batch, starts *[1 << packed.SpeedBits]uint32, fields []uint64, attributes []reading.Attributes, tags []reading.Tag, ages []uint16, withCohorts bool) {
 	hasAttributes := batch.HasAttributes()
 	for r, age := range batch.Aged() {
@@ -222,7 +230,8 @@ func scatter(batch packed.Batch, starts *[1 << packed.SpeedBits]uint32, fields [
 	}
 }
 
-// sortByCell leaves each cell's start at its end.
+// sortByCell is the sort's second pass: it copies the readings into the frame's columns. cells has where each cell's readings
+// start, and afterwards where they end.
 func (b *sorter) sortByCell(to *frame.Share, cells *[packed.BlockCells]uint32) {
 	speeds := to.Speeds
 	x, y := to.X[:len(speeds)], to.Y[:len(speeds)]

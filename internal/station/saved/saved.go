@@ -24,7 +24,7 @@ type block struct {
 	sorted        []packed.Batch // the first batches, which have no repeats
 	batches       []batch        // the others
 	index         *recordSet     // of batches, made at the first lookup
-	searches      int            // of sorted batches, by lookups
+	searches      int            // how many sorted batches lookups have searched
 }
 
 type batch struct {
@@ -47,8 +47,8 @@ func (r *Readings) Add(b packed.Batch, statuses []reading.Status) int {
 	return count
 }
 
-// AddSorted is Add for a batch that is in order of vehicle, and has no reading twice, and none of which HasSorted is true.
-// While a block has only such batches, it needs no hash table. Delayed batches need not be in order.
+// AddSorted is a quicker Add, for a batch that has no repeats: no reading twice, and none for which HasSorted is true. The batch
+// must be in order of vehicle, unless it is a delayed batch. While a block has only such batches, it needs no hash table.
 func (r *Readings) AddSorted(b packed.Batch) {
 	if b.Len() == 0 {
 		return
@@ -82,7 +82,7 @@ func (b *block) hasSorted(r packed.Record) bool {
 	return slices.ContainsFunc(b.sorted, func(sorted packed.Batch) bool { return sorted.HasSorted(r) })
 }
 
-// All yields batches that have every reading. It must not be used with statuses.
+// All yields batches that together have every reading. It ignores statuses, so it must not be used if Add was given any.
 func (r Readings) All(yield func(packed.Batch) bool) {
 	for _, b := range r.blocks {
 		all := slices.Clone(b.sorted)
@@ -108,8 +108,8 @@ func (r Readings) Len() (count int) {
 	return count
 }
 
-// In returns the test of whether a record of a block is among the readings.
-// The first call for a block replaces its other batches by an index, so the second must be sealed, and its frame made.
+// In returns a test of whether a record of a block is among the readings. The first call for a block replaces its unsorted
+// batches by a hash table, after which no frame can be made. So the second must be sealed.
 func (r Readings) In(id packed.Block, salt uint64) func(packed.Record) bool {
 	b := r.find(id)
 	if b == nil {
@@ -132,6 +132,7 @@ func (r Readings) In(id packed.Block, salt uint64) func(packed.Record) bool {
 // A search of one sorted batch takes as long as putting indexedPerSearch readings in an index.
 const indexedPerSearch = 16
 
+// indexAll moves the sorted batches into the hash table too, once searching them has cost as much as that will.
 func (b *block) indexAll(salt uint64) {
 	b.batches = []batch{{batch: b.index.appendTo(packed.NewBatch(nil, 0, b.block))}}
 	for _, sorted := range b.sorted {

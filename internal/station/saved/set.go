@@ -46,7 +46,7 @@ func (set *recordSet) fill(s *block, salt uint64) {
 	}
 }
 
-const dropped = ^reading.Attributes(0) // which are not valid
+const dropped = ^reading.Attributes(0) // marks a record as dropped, since no valid reading has these attributes
 
 func (set *recordSet) drop(r packed.Record) {
 	if at := *set.find(r); at != 0 {

@@ -8,14 +8,15 @@ import (
 	"github.com/gridline/gridline/internal/station/rounds"
 )
 
-// Most of a group's readings come in at its own station, its home. While that is the writer, its pauses only delay the seal.
-// A writer that stands in for it would make them all late, so it waits longer for the home than for any other router.
-// It pings the home in each round, so silence shows a pause even where there is no regular traffic.
+// Most of a group's readings come in at its own station, its home. While the home is the writer, its pauses only delay the seal.
+// But if another station is the writer, sealing during such a pause would make nearly all readings late. So that writer waits
+// longer for the home than for any other router. It pings the home in each round, so silence shows a pause even where there is no
+// regular traffic.
 
 const (
 	// homeWait is for how long after a grace the home is waited for. Answers then still come within a second.
 	homeWait = 450 * time.Millisecond
-	// Once it has been heard, its readings follow within catchUp.
+	// Once a silent home is heard again, its readings follow within catchUp.
 	catchUp = 2 * rounds.ForwardMargin
 )
 
@@ -23,7 +24,9 @@ const (
 type Home struct {
 	Schedule *rounds.Schedule
 	Name     string
-	Expected bool // It has been heard since its connection broke, and since it was last waited for in vain.
+	// Expected says that the home is worth waiting for: it has been heard since its connection last broke, and since it was last
+	// waited for in vain.
+	Expected bool
 
 	pingedAt, heardAt time.Duration
 

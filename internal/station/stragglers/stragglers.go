@@ -1,9 +1,9 @@
-// Package stragglers notices that a router is late, so that a leader can hold its seal for it.
+// Package stragglers notices that a router is late, so that a writer can hold its seal for it.
 //
-// A router that has lost its core for a moment has readings in its sockets that came in time. So has a leader that
-// has just got its own core back. Sealing by the clock alone would make them late. But a router that forwards many
-// readings of each second does so in the round after the second's end, and its silence then shows that it is held
-// up. That costs no message. A router that stays silent, or is always too late, is waited for only once.
+// A router that has lost its core for a moment has readings in its sockets that came in time. So has a writer that has just got
+// its own core back. Sealing by the clock alone would make those readings late. But a router that forwards many readings of each
+// second does so in the round after the second's end, and its silence then shows that it is held up. That costs no message. A
+// router that stays silent, or is always too late, is waited for only once.
 package stragglers
 
 import (
@@ -17,23 +17,23 @@ import (
 )
 
 const (
-	// maxWait is the longest that a seal waits for a router. With a short grace it is a third of that.
+	// maxWait is the longest that a seal waits for a router. It never waits longer than a third of the grace.
 	maxWait = 150 * time.Millisecond
 	// A router is expected if it has sent at least minReadings in the last round of each of the last minSeconds seconds.
 	minReadings = 32
 	minSeconds  = 3
 )
 
-// A Watch follows the routers of one leader.
+// A Watch follows the routers that send to one writer.
 type Watch struct {
 	schedule *rounds.Schedule
 	wait     time.Duration
 	routers  []regularRouter
-	excused  reading.Second // the newest in which no router is expected
+	excused  reading.Second // the newest second in which no router is expected
 
-	second       reading.Second // the newest whose seal was held
+	second       reading.Second // the newest second whose seal was held
 	since, until time.Duration
-	router       string // the last that it was held for
+	router       string // the last router that the seal was held for
 }
 
 // A regularRouter has sent readings of a second after the second's end, and soon enough to be waited for.

@@ -32,7 +32,7 @@ var (
 	le         = binary.LittleEndian
 )
 
-// isSegment leaves alone any other file that somebody has put in the folder.
+// isSegment reports whether a file's name is a segment's. Any other file that somebody has put in the folder is left alone.
 func isSegment(name string) bool {
 	var run, sequence uint64
 	fmt.Sscanf(name, nameFormat, &run, &sequence)
@@ -103,7 +103,9 @@ func (l *Log) apply(records []byte, s *segment, end int64) {
 			second, place, size, sum := r.Second(), int(r.Uint32()), r.Uint32(), r.Uint32()
 			at := location{s, end - int64(len(r.Rest)), size, sum}
 			r.Bytes(size)
-			// An entry whose predecessors are missing belongs to a second that has since been cut or moved, or else the disk is damaged.
+			// Each entry has its place in its second. An entry at a place that is taken replaces the list from there on, as when
+			// a checkpoint moves a second. An entry whose predecessors are missing is skipped: its second has since been cut or
+			// moved, or else the disk is damaged.
 			s.entries++
 			if place == len(k.seconds[second]) {
 				k.seconds[second] = append(k.seconds[second], at)
@@ -125,7 +127,7 @@ func sealBatch(b []byte, start int, salt uint32) []byte {
 	return append(b, make([]byte, wholePages(len(b))-len(b))...)
 }
 
-// batchSum never starts from 0, so that zeros are no batch.
+// batchSum returns a batch's checksum. It never starts from 0, so that a page of zeros does not pass for an empty batch.
 func batchSum(records []byte, salt uint32) uint32 { return crc32.Update(salt|1, castagnoli, records) }
 
 // parseBatch returns the records of the batch at the start of b.

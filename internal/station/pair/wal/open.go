@@ -16,8 +16,8 @@ import (
 // Found is what was on the disk. All of it is durable.
 type Found struct {
 	Logs []Kept
-	// Damaged says that something is missing from the middle. Without it, the logs are as they were after some batch:
-	// the last that was synced or a later one, unless the disk is old or has lost its end.
+	// Damaged says that something is missing from the middle of the log. Otherwise the logs are as they were after some whole
+	// batch. That is the last batch that was synced, or a later one, unless the disk is an old copy or has lost its end.
 	Damaged bool
 }
 
@@ -34,7 +34,8 @@ type file struct {
 	*segment
 }
 
-// Open reads a station's log. Run must differ from every earlier one.
+// Open reads a station's log, and removes the segments that are no longer needed. run must differ from that of every earlier
+// process.
 func Open(folder disk.Folder, station city.StationID, run uint64) (*Log, Found, error) {
 	l := &Log{folder: folder, header: header{station: station, run: run}, logs: map[epoch.ID]*index{}}
 	var found Found
@@ -85,7 +86,8 @@ func Open(folder disk.Folder, station city.StationID, run uint64) (*Log, Found, 
 	return l, found, folder.Sync()
 }
 
-// replay indexes a segment's batches up to the first that is not whole, and reports whether there are more after that.
+// replay indexes a segment's batches up to the first that is not whole. It reports whether whole batches follow that one, which
+// means damage and not a torn last write.
 func (l *Log) replay(s *segment, newest bool) (holed bool, err error) {
 	b, err := disk.ReadFile(l.folder, s.name)
 	if err != nil {
@@ -117,8 +119,9 @@ func anyBatch(b []byte, from int, salt uint32) bool {
 	return false
 }
 
-// resync writes the newest batch again. It may be in the page cache alone, if the last run was killed
-// before its sync or the sync failed; and after a failed sync, another would skip it.
+// resync writes and syncs the newest batch again, since it is about to count as durable. The batch may be in the page cache
+// alone, if the last process was killed before its sync or the sync failed. And after a failed sync, another sync without a write
+// would skip it.
 func (l *Log) resync(s *segment, batch []byte, at int64) error {
 	f, err := l.folder.Open(s.name)
 	if err != nil {

@@ -96,6 +96,8 @@ func (l *Log) Append(changes []Change, roll bool) error { return l.append(change
 // Rewrite is like Append, but moves everything to a new segment, so that no damaged one remains.
 func (l *Log) Rewrite(changes []Change) error { return l.append(changes, true, true) }
 
+// append writes one batch. The first batch of a segment also has the header and a checkpoint, after which older segments can be
+// released. With all, the checkpoint takes over every entry.
 func (l *Log) append(changes []Change, roll, all bool) (err error) {
 	if l.file == nil || roll && l.newest().used > 0 {
 		if err := l.roll(); err != nil {
@@ -124,7 +126,8 @@ func (l *Log) append(changes []Change, roll, all bool) (err error) {
 	}
 	end := len(b)
 	l.buf = sealBatch(b, start, s.salt)
-	// Writing again also serves after a failed sync, which a second sync alone would not make good.
+	// A retry writes the bytes again. After a failed sync the kernel may have dropped them, so a second sync alone would prove
+	// nothing.
 	if _, err = l.file.WriteAt(l.buf, s.used); err == nil {
 		err = l.file.Sync()
 	}
@@ -204,8 +207,10 @@ func (l *Log) eraseStale(s *segment) error {
 	return nil
 }
 
-// checkpoint returns every log's state, and how many of the oldest segments are needless once those states are synced. An epoch that is in doubt would
-// hold on to its segments and all later segments, with other epochs' vehicle ids in them. So its entries are moved to a newer segment.
+// checkpoint returns the changes with which a new segment begins, and how many of the oldest segments are needless once those are
+// synced. The changes have every log's state. They also have the live entries of up to maxMoved old segments, or with all of
+// every segment. Otherwise an epoch in doubt would hold on to its segments and all later ones, with other epochs' vehicle ids in
+// them.
 func (l *Log) checkpoint(all bool) (changes []Change, needless int, err error) {
 	live := map[*segment]bool{}
 	for _, k := range l.logs {
@@ -252,7 +257,8 @@ func (l *Log) ids() []epoch.ID {
 	})
 }
 
-// release gives up the oldest segments, and keeps one file for the next. A file that cannot be removed goes at the next start.
+// release gives up the n oldest segments, and keeps one file to be used again. A file that cannot be removed goes at the next
+// start.
 func (l *Log) release(n int) {
 	l.free, l.segments = append(l.free, l.segments[:n]...), l.segments[n:]
 	for ; len(l.free) > 1; l.free = l.free[1:] {
