@@ -517,6 +517,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 - [Windows over an outage wait for a shard's move](an-outage-during-a-move-waits-for-the-move.md)
 - [A writer that returned packed its first frame by old orders](a-returning-writer-packed-by-old-orders.md)
+- [A closed epoch still awaited a member](a-closed-epoch-still-awaited-a-member.md)
 - [With a long first grace, each resolution reached Alertmanager 10 or 20 s late](a-long-grace-held-resolutions-back.md)
 - [Shedding outlasts a cut by 10 s](shedding-outlasts-a-cut.md)
 - [A rule was judged by a query that had been changed](a-rule-was-judged-by-an-old-query.md)

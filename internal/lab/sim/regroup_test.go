@@ -236,6 +236,14 @@ func TestThePromisesHoldWhileGroupsRetire(t *testing.T) {
 	}, []string{"coordinator: moved a shard", "coordinator: retiring a group"})
 }
 
+// In this seed an epoch is closed by its last seal while its close waits for a member, which has the only copy of some seconds.
+func TestAnEmptiedStationCopiesALogFromAMemberThatACloseOnceAwaited(t *testing.T) {
+	t.Parallel()
+	if c := simulateWith(5100062, (*cluster).runWhileShardsMove); c.violated != "" {
+		t.Error(c.violated)
+	}
+}
+
 func TestLateReadingsCountOnceWhileShardsMove(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 30, func(c *cluster) {

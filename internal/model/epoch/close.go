@@ -94,7 +94,9 @@ func (e *Epoch) Close(replies []Reply, mergersHeard bool, now int64) (changed bo
 	return true, ForCopy
 }
 
-func (e *Epoch) setClosed() { e.Closed, e.Copy, e.Witnesses, e.Newest = true, nil, nil, Holder{} }
+func (e *Epoch) setClosed() {
+	e.Closed, e.Copy, e.Excused, e.Witnesses, e.Newest = true, nil, nil, nil, Holder{}
+}
 
 // within caps a mark at what the epoch can have used.
 func (e *Epoch) within(mark reading.Second) reading.Second {
