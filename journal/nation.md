@@ -97,6 +97,7 @@ We guessed at repairs, spooling and hedges. In small runs on full cores, profile
 | Each of 576 routes ranked, sorted and tried all its waiting batches 20 times a second. | 17 to 31% of the senders' CPU. | All are tried once a second. Other looks merge in the new ones, and skip those that must fail like an earlier one. | A look at 1,200 takes 18 µs, and took 111. With cold caches and the sending it is still a quarter of the senders' CPU. |
 | A new writer leaves old readings `unknown` until it has read their seconds. The resends went to other stations, which forwarded them back. Those were then avoided, and each route dialled a new scout every second. | Dialling was 29% of the senders' CPU in the most starved run, and 8% in another. | A resend stays with a writer that saves others, for eight tries. | Little: dialling fell from 8% to 7% during the restarts, and from 4% to 2% after them. Forwarded bytes were a tenth fewer. |
 | Each route had its own free allowance of 2,000 resends a second. For 48 senders that is 1.15 M. | Stations shed 1 M a second, of a load of 250,000. | The routes that use it share it. | In the first 80 s, 5.3 M were shed, against 10.2 M in a run with only the changes above. |
+| A station shed the same vehicles' delayed readings each time, and counted every copy as demand. So the share rose, and it took only that much of the *new* readings, far under its limit. | From the code: live readings had a guard against this, and delayed ones none. In a test at a share of three quarters, all 1,492 resends were shed again. | Other vehicles are shed in each second. | The last two rows below. |
 
 One allowance for the whole sender was not chosen. After an outage, each of a city's 400 routes needs one free batch to earn a budget again, and they would have waited in turn for minutes.
 
@@ -106,7 +107,10 @@ These are `--upkeep --routed` at 250,000 readings a second, with 100,000 segment
 |---|---|---|---|---|
 | before | 85,000, 961,000 | 35,000, 1,130,000 | 12 | |
 | the first three changes | 334,000, 750,000 | 112,000, 988,000 | 0 | |
-| all four, and with stations that write off what is dear to shed (0cc0283a) | 250,000, 117,000 | 203,000, 165,000 | 0 | All was saved, and every window complete. p99 was 1,920 ms in the restarts, and 2,040 in the dark. |
+| the first four, and stations that write off what is dear to shed (0cc0283a) | 250,000, 117,000 | 203,000, 165,000 | 0 | All was saved, and every window complete. p99 was 1,920 ms in the restarts, and 2,040 in the dark. |
+| all five | 331,000, 143,000 | 338,000, 92,000 | 0 | Likewise, with 2,290 and 1,300 ms. Shedding had stopped by second 160, but the run beside it ended about then. |
+
+The last change has a cost, which we did not measure. A resent batch is now split, so its shed readings are less often recognised, and `observed` is lower after an overload.
 
 ## A quarter of an hour
 
