@@ -157,6 +157,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Sending to the writer](routing.md) | The Go sender has a route for each writer. It saves bytes more than cores. A backlog was slow because pings waited for a round. |
 | [A hub's death](a-hubs-death.md) | A switch decoded twelve seconds again and again. It now decodes less, once, and a busy hub lends. |
 | [One quota](one-quota.md) | Why the pair collapsed under overload, and what now bounds every way in. |
+| [A usual load that does not fit](a-usual-load-that-does-not-fit.md) | A writer that stays behind on full cores has half of the load taken for a surge. Shedding a late reading cost more than saving it. |
 | [Many connections](many-connections.md) | Streams and MQTT have no goroutines: one poller reads them in passes, on several cores. |
 | [The Python sender](python-sender.md) | Small calls share requests, and DataFrames are encoded by columns. |
 | [Admission by waiting time](admission.md) | One controller sheds whole vehicles when work keeps waiting, senders have one retry budget, and the other remedies were switched off one at a time. |

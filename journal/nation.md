@@ -62,6 +62,10 @@ In the second, a quarter of a merger went into finding one vehicle's stop in the
 In the third every window and row was complete, and the whole cluster took 8.0 cores. **It misses the aims of 600 ms, 2 s and 25 bytes.** Its tables' first rows came after 1.7 to 4.3 s.
 We did not find out how much of that is the lack of free cores, and how much a sum or a count that was behind. No window of 15 minutes was full.
 
+**Some new queries got no first answer** in those runs, by the report. That is no broken promise: the checker calls any window without an answer or a gap a violation, and it found none.
+The report counts only a complete answer as a first one, so those queries had only `incomplete` answers or gaps until they were deleted, or could not be registered. We do not know which.
+It did not recur with 200,000 segments and six new queries a second: all 774 had a complete answer within 1.1 s on eight cores, and all 894 within 3.9 s on three.
+
 ## Upkeep
 
 Each is one run on a busy machine. No window or row was missed or incomplete, all readings were saved, and no checked answer was wrong.
