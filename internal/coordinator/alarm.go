@@ -26,11 +26,12 @@ import (
 // An alarm detects that the coordinators' store has been rolled back, as by restoring a snapshot.
 type alarm struct {
 	reason   string
-	term     uint32             // signs this leader's revisions; never 0
+	term     uint32             // a random number for this term, which is stored as the author of its revisions; never 0
 	heard    map[string]bool    // the mergers and gateways that have called
 	stations map[string]dissent // stations that have seen a revision which the store lacks
 }
 
+// A dissent is one station's claim to have seen a revision that the store lacks.
 type dissent struct {
 	since  time.Duration
 	logged bool
@@ -64,8 +65,8 @@ func (l *leader) knowsBetter(now node.Now, m *nodes.Member, h *wire.Heartbeat) b
 	return lacks
 }
 
-// noteDissent names a station in the log only once the term has outlasted the station's
-// call, since an honest station knows more than a deposed leader does.
+// noteDissent counts a station as having seen a revision that the store lacks. It logs that only once a later commit has shown
+// that this coordinator still leads, since an honest station may well know more than a deposed leader.
 func (l *leader) noteDissent(now node.Now, station string) {
 	d, known := l.alarm.stations[station]
 	if !known {
@@ -78,6 +79,7 @@ func (l *leader) noteDissent(now node.Now, station string) {
 	l.alarm.stations[station] = d
 }
 
+// isWitness reports whether a node's word alone is enough to raise the alarm.
 func isWitness(m *nodes.Member) bool { return m.Role == view.Merger || m.Role == view.Gateway }
 
 // awaitsWitnesses reports whether the leader must commit nothing until it has heard the mergers and gateways. If the store lists

@@ -13,13 +13,14 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// tendArchive commits the archive's settings and how far the mergers have written it.
+// tendArchive commits the archive's settings, and the second before which the mergers have written it. Stations hold their frames
+// from that second on.
 func (l *leader) tendArchive(now node.Now, b *state.Batch) {
 	cluster, c := *cmp.Or(b.Cluster, &l.state.View.Cluster), l.config.City
 	was := cluster.Archive
 	is := l.archiveSettings(now, was)
 	millis, known := l.catalog.StationTime(now)
-	times := cmp.Or(l.state.View.City, c).Schedule // The file lacks any raise of late_s.
+	times := cmp.Or(l.state.View.City, c).Schedule // The view's schedule is preferred, since the city file lacks any raise of late_s.
 	switch retained, piece := times.Retained(reading.SecondOf(millis)), c.ArchivePiece(); {
 	case !is.On():
 	case was.On():
@@ -27,7 +28,7 @@ func (l *leader) tendArchive(now node.Now, b *state.Batch) {
 		is.Before = max(is.Before, archived)
 	case !l.state.Bootstrapped() || known && retained <= cluster.First:
 		is.Before = max(is.Before, cluster.First)
-	case known: // It begins with what the stations still have.
+	case known: // An archive that is turned on later begins with the first whole piece that the stations still have.
 		is.Before = max(is.Before, (retained+piece-1)/piece*piece)
 	default:
 		return
@@ -41,8 +42,9 @@ func (l *leader) tendArchive(now node.Now, b *state.Batch) {
 	}
 }
 
-// archiveSettings returns the highest in any coordinator's city file, so that one old file removes no day and lifts no floor.
-// A coordinator that is away may be the one that has asked for the present ones.
+// archiveSettings returns the highest archive_days and archive_min_count in any coordinator's city file. So one out-of-date file
+// can neither delete days of the archive nor lower its privacy floor. A coordinator that is away counts as asking for the
+// settings in force, since it may be the one that did.
 func (l *leader) archiveSettings(now node.Now, was view.Archive) view.Archive {
 	is := *archiveOf(l.config.City)
 	for _, m := range l.registry.ByName {
@@ -62,7 +64,7 @@ func archiveOf(c *city.City) *view.Archive {
 	return &view.Archive{Days: c.ArchiveDays, MinCount: uint64(c.ArchiveMinCount)}
 }
 
-// archiveAskedBy returns nil for a coordinator that is away.
+// archiveAskedBy returns the archive's settings in a coordinator's city file, or nil if that coordinator is away.
 func (l *leader) archiveAskedBy(now node.Now, m *nodes.Member) *view.Archive {
 	if m.Name == l.config.Self.Name {
 		return archiveOf(l.config.City)

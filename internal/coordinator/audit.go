@@ -28,7 +28,7 @@ func (l *leader) serveAndAudit(now node.Now, b *state.Batch, r *control.Request)
 		return l.serve(now, b, r)
 	}
 	network := cmp.Or(r.PutNetwork, r.DeleteNetwork)
-	var before []byte // the record, or the request of a query that is changed alone
+	var before []byte // what the request replaces: a record, or the body of the one query that it changes
 	if w := r.WriteRecord; w != nil {
 		before, _ = state.LookUp(l.state.View.Records, &b.Records, w.Key)
 	} else if network != nil {
@@ -80,13 +80,14 @@ func (l *leader) serveAndAudit(now node.Now, b *state.Batch, r *control.Request)
 	return reply
 }
 
-// ownNote is for what no request has asked for.
+// ownNote returns a note for the coordinators' own actions, which no request has asked for.
 func (l *leader) ownNote(now node.Now) note {
 	return func(action, detail string, subjects ...string) {
 		l.state.Audit.Add(api.AuditEntry{TimeMS: l.clock.Millis(now), By: "(coordinators)", Action: action, Subjects: subjects, Detail: detail})
 	}
 }
 
+// auditOwnMasks logs the masks that the coordinators have set by themselves, on finding that readings were lost.
 func (l *leader) auditOwnMasks(now node.Now) {
 	for _, mask := range l.epochs.TakeMasks() {
 		l.ownNote(now).command(&control.Request{Mask: &mask})
@@ -131,9 +132,10 @@ func (note note) network(put *control.NetworkPut, before, after []byte, isNew bo
 	}
 }
 
-// withoutArea empties the area of a query's request. No change alters that, and parsing it would hold up the leader.
+// withoutArea empties the area in a query's JSON body. A change of a query never alters its area, and parsing a large one would
+// hold up the leader.
 func withoutArea(request []byte) []byte {
-	const member = `"area":{` // in strings quotes are escaped, and no label's value is an object
+	const member = `"area":{` // This cannot match elsewhere: quotes in strings are escaped, and no label's value is an object.
 	head, rest, found := bytes.Cut(request, []byte(member))
 	if end := bytes.IndexByte(rest, '}'); found && end >= 0 {
 		return slices.Concat(head, []byte(member), rest[end:])
@@ -158,7 +160,8 @@ func differences(before, after []byte) string {
 	return strings.Join(found, "; ")
 }
 
-// record leaves out what gateways write by themselves, and a rule's content, since a webhook's URL is a secret.
+// record logs a change of an alert rule, a token or a session. It leaves out the records that gateways write by themselves, and a
+// rule's content, since a webhook's URL is a secret.
 func (note note) record(w *control.RecordWrite, before []byte, millis int64) {
 	verb := ".change"
 	switch {

@@ -11,6 +11,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
+// The coordinators keep only so much of the audit log, until a gateway has copied it to the history store. So that nobody can
+// push entries out by making many changes, a change whose entry has no room is refused.
+
 // tendAudit tells the gateways whether there are entries of the audit log to store.
 func (l *leader) tendAudit(b *state.Batch) {
 	switch due, told := l.state.Audit.Due(), l.state.View.Records[control.AuditDueKey] != nil; {
@@ -30,7 +33,7 @@ func (l *leader) floodsAudit(b *state.Batch, r *control.Request) bool {
 	}
 	author, w := l.recordOf(b, token), r.WriteRecord
 	if w != nil && strings.HasPrefix(w.Key, access.SessionPrefix) {
-		_ = json.Unmarshal(w.Value, &author) // a sign-in brings its rights along
+		_ = json.Unmarshal(w.Value, &author) // A sign-in has no token yet, so it goes by the rights of the session that it creates.
 	}
 	if token.Name != "" && !slices.Contains(author.Rights, api.RightAdminister) {
 		return true

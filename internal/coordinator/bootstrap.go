@@ -40,7 +40,7 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	if now.Mono-l.registry.LastArrival < wait {
 		return
 	}
-	// An interrupted bootstrap may have left rows behind.
+	// An interrupted bootstrap may have left rows behind, so those are dropped.
 	b.Groups.Drop = slices.Sorted(maps.Keys(l.state.View.Groups))
 	b.Homes.Drop = slices.Sorted(maps.Keys(l.state.View.Homes))
 	b.Layouts.Drop = slices.Sorted(maps.Keys(l.state.View.Layouts))
@@ -54,10 +54,12 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	b.Cluster.TimeZone, b.Cluster.FilesZone = l.config.City.TimeZone, l.config.City.TimeZone
 	if b.Cluster.UnknownPast {
 		l.config.Log.Warn(`windows that reach back before this cluster are incomplete: if the city has had no other, run "gridline found first"`)
-		// Subscribers tell a new query by its greater key.
+		// Subscribers tell a new query from an older one with its id by its greater key, so keys must be above an earlier
+		// cluster's.
 		b.SkipKeysUntil(first.Millis())
 	}
-	if len(l.config.City.Stations) > 3*l.config.Neighbourhood && !l.config.City.InDataCentre() { // in a smaller city, nearly everything concerns every station
+	// Stations get partial views only in a large city. In a smaller one, nearly everything concerns every station.
+	if len(l.config.City.Stations) > 3*l.config.Neighbourhood && !l.config.City.InDataCentre() {
 		b.Cluster.Neighbourhood = l.config.Neighbourhood
 	}
 	l.addFirstGroups(b, present, first)
@@ -66,6 +68,7 @@ func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	l.config.Log.Info("bootstrapping the cluster", "id", b.Cluster.ID, "stations", len(present), "mergers", len(mergers))
 }
 
+// addFirstGroups adds a new cluster's groups: the few that the planner chooses, or else one for each station.
 func (l *leader) addFirstGroups(b *state.Batch, present []city.StationID, first reading.Second) {
 	groups, seats := l.planner.FirstGroups(present)
 	if groups == nil {
@@ -83,7 +86,9 @@ func (l *leader) addFirstGroups(b *state.Batch, present []city.StationID, first 
 	}
 }
 
-// judgeThePast records that the city has had another cluster, if a node of that one has called, or else an operator's word that it has not.
+// judgeThePast records whether the city had another cluster before this one. Windows that reach back before this cluster are
+// incomplete unless it is known to be the first. An operator can say that it is. But once a node of another cluster has called,
+// that overrules any operator.
 func (l *leader) judgeThePast(b *state.Batch) {
 	switch cluster := l.state.View.Cluster; {
 	case cluster.Replaces:

@@ -8,11 +8,11 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// So many commits' times are kept at least, and given in one reply at most.
+// The times of at least keptCommits commits are kept, and one reply gives at most listedCommits.
 const keptCommits, listedCommits = 4096, 32
 
-// commitTimes says by when each of a term's newest revisions was committed, the oldest first.
-// A gateway learns from it which changes came before a request that names no revision.
+// commitTimes says by when each of a term's newest revisions was committed, the oldest first. If a user's request names no
+// revision, a gateway learns from these times which changes were made before the request came.
 type commitTimes []commitTime
 
 type commitTime struct {
@@ -37,7 +37,8 @@ func (c commitTimes) olderThan(now node.Now, age time.Duration) (list []control.
 	return list
 }
 
-// HandleAt is Handle, but tells the ages of commits at once. They are true whether or not the term is over.
+// HandleAt is like Handle, but answers a question about the ages of commits at once. That answer need not wait for a commit,
+// since it is true even if the term is over.
 func (c *Coordinator) HandleAt(now node.Now, request *control.Request, reply func(*control.Reply)) {
 	if l := c.leader; l != nil && request.CommitsOlderThan != 0 && request.Origin.Cluster == l.state.View.Cluster.ID {
 		reply(&control.Reply{Commits: l.commits.olderThan(now, request.CommitsOlderThan)})

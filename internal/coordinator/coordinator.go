@@ -28,6 +28,17 @@
 //
 // The Coordinator is a node.Logic over a Store, with no clock or socket of its own. Run
 // joins it to a real process and to etcd.
+//
+// # Words
+//
+//   - A term is one coordinator's time as the leader. A batch is the changes of one commit, and a revision is a commit's number.
+//   - The store is etcd. The store of files that has history and the archive is called the history store.
+//   - A record is a keyed value in the view, such as a token, an alert rule or a network. An epoch's record is something else:
+//     its newest sealed second that the coordinators have stored.
+//   - A duty is work that one gateway does for the whole cluster: evaluating alerts, or compacting history.
+//   - A hold is the second from which stations keep frames beyond the retention, since history or the archive still needs them.
+//   - A source is a feed, such as a Kafka topic, that renews a lease to show that it is delivering. It has one or more parts.
+//   - A function whose name begins with "tend" runs at each tick, and adds to the batch whatever its subject needs.
 package coordinator
 
 import (
@@ -72,16 +83,19 @@ type Config struct {
 	Addresses map[string]string // of all coordinators, by the flags
 	Roster    etcd.Roster       // may be nil
 
-	FirstCluster bool   // an operator has said that the city has had no other
+	// an operator has said that the city has had no earlier cluster, so no readings from before this one are missing
+	FirstCluster bool
 	Dir          string // the folder in which Run looks for that statement
 	Memory       int    // bytes; 0 if it is not known
 
-	Plan           plan.Settings
-	Neighbourhood  int           // for view.Cluster, if this coordinator bootstraps a city of over three times as many stations
+	Plan plan.Settings
+	// the value of view.Cluster's Neighbourhood, if this coordinator bootstraps a city of over three times as many stations
+	Neighbourhood  int
 	ReplaceAfter   time.Duration // silence after which a node's work goes to others
 	BootstrapAfter time.Duration // time without a new node after which the cluster is bootstrapped without the missing stations
 
-	// Regroup, if set, is asked each second in the planner's place. It is how the simulation moves shards at random.
+	// Regroup, if set, is asked each second how the shards should be grouped, in the planner's place. The simulation uses it to
+	// move shards at random.
 	Regroup func(*view.View) *plan.Grouping
 }
 
@@ -113,7 +127,8 @@ func digest(c *city.City) uint64 {
 	return xxhash.Sum64(text)
 }
 
-// Lead begins a term, given all that the store held at its start.
+// Lead begins a term, given all that the store held at its start. It stops the process instead if the store is of another city,
+// if the queries do not fit in memory, or if a newer process holds this coordinator's name.
 func (c *Coordinator) Lead(now node.Now, store Store, stored *state.State) {
 	c.Follow(now, "")
 	if stored.Bootstrapped() && digest(stored.View.City) != c.city {
@@ -141,7 +156,7 @@ func (c *Coordinator) Follow(now node.Now, leader string) {
 		c.leader = nil
 	}
 	if leader == c.config.Self.Name {
-		leader = "" // this is its own term, which has ended
+		leader = "" // The name is left from this coordinator's own term, which has ended.
 	}
 	if leader != c.following {
 		c.following = leader

@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// A holder has this long to find a new leader. It may have much to commit, which no other gateway could make up.
+	// A new leader gives a duty's holder this long to find it. The holder may have much to commit, which no other gateway could
+	// make up.
 	holderFindsLeader = 2 * limits.NodeTimeout
-	// A gateway takes over from a holder that hears no mergers once it has heard them for this long itself.
+	// If the holder hears no mergers, another gateway takes over once it has itself heard them for this long.
 	inTouchToTakeOver = 2 * time.Second
 )
 
@@ -46,6 +47,7 @@ func (l *leader) fittestGateway(now node.Now, duty view.Duty) (best *nodes.Membe
 	return best
 }
 
+// keepsDuty reports whether a duty's present holder should keep it, rather than give it to the fittest gateway, rival.
 func (l *leader) keepsDuty(now node.Now, duty view.Duty, rival *nodes.Member) bool {
 	holder := view.DecodeHolder(l.state.View.Records[duty.Key()])
 	m := l.registry.ByName[holder.Gateway]
@@ -60,7 +62,8 @@ func (l *leader) keepsDuty(now node.Now, duty view.Duty, rival *nodes.Member) bo
 	return m.InTouch || rival.InTouchMS < inTouchToTakeOver.Milliseconds()
 }
 
-// writeForDuty adds a holder's records to b, unless its term is over.
+// writeForDuty adds the records that a duty's holder writes to b. It refuses them if the duty has since been given out again,
+// which fences a former holder.
 func (l *leader) writeForDuty(now node.Now, b *state.Batch, w *control.DutyWrite) *control.Failure {
 	record, _ := state.LookUp(l.state.View.Records, &b.Records, w.Duty.Key())
 	if holder := view.DecodeHolder(record); holder.Term != w.Term {

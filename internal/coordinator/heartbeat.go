@@ -15,7 +15,8 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	if l.alarm.raised() {
 		return
 	}
-	if h.Cluster != "" && !l.state.Bootstrapped() { // The coordinators' folders may yet be put back, so it is not refused.
+	// The node is ignored and not refused, which would stop it: the coordinators' own folders may yet be put back.
+	if h.Cluster != "" && !l.state.Bootstrapped() {
 		l.metAnotherCluster = true
 		return
 	}
@@ -56,7 +57,8 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	l.publisher.Reply(now, m, h)
 }
 
-// memoryRefusal stops a coordinator at its start if it could not take over. It would otherwise find that out only when it is needed.
+// memoryRefusal returns why a coordinator that has just started has too little memory for the queries, or "". It would otherwise
+// find that out only when it has to take over.
 func (l *leader) memoryRefusal(from string, h *wire.Heartbeat) string {
 	if err := catalog.CheckFit(l.state.Queries, h.CoordinatorMemory); err != nil && h.Run != l.state.View.Nodes[from].Run {
 		return err.Error()
@@ -87,6 +89,8 @@ func (l *leader) takeReport(now node.Now, m *nodes.Member, h *wire.Heartbeat) {
 	}
 }
 
+// timeFor returns the reply to a node that asks for the time: that of the centre's clocks, and for a merger the stations' time
+// too.
 func (l *leader) timeFor(now node.Now, m *nodes.Member) *wire.CentreTime {
 	reply := &wire.CentreTime{Millis: l.registry.CentreTime(now)}
 	if m.Role == view.Merger {

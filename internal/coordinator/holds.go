@@ -14,17 +14,26 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// mostGroupsBehind bounds a row that every node is sent. If the store waits for more, all groups hold their frames.
+// Stations keep frames beyond the retention until history and the archive have what they need of them. This file works out from
+// the mergers' reports how far both are written, and commits that, which releases the older frames. To commit too late a second
+// would lose readings for good.
+//
+// One group whose frames are out of reach should not fill every station's disk. So beside the second up to which everything is
+// written, the view has a lead: a later second that holds for all groups but the few that it lists.
+
+// mostGroupsBehind bounds the groups that a lead lists, since every node is sent that row. If more are behind, the lead does not
+// move, and all groups hold their frames.
 const mostGroupsBehind = 512
 
-// tendHolds commits how far history is written, and how far it and the archive are for the groups that they do not wait for. It follows tendArchive.
+// tendHolds commits how far history is written, and the leads of history and of the archive. It must run after tendArchive.
 func (l *leader) tendHolds(now node.Now, b *state.Batch) {
 	v := &l.state.View
 	if v.City == nil || l.catalog.MigrateDeleted(b, l.clock.Millis(now)) {
 		return
 	}
 	cluster := *cmp.Or(b.Cluster, &v.Cluster)
-	// Nothing is held for a second that is within the retention, so that need not be committed for each bin.
+	// Frames within the retention are kept anyway, so progress is committed only in steps of a quarter of it, and not for each
+	// bin.
 	step := reading.Second(v.City.RetentionS / 4)
 	recorded, others, reports := l.layouts.recorded(l.state.LastKey())
 	if cluster.Recorded == 0 { // The cluster is new, or a version up to 0.9.0 has left it without a hold.
@@ -61,7 +70,8 @@ func (l *leader) tendHolds(now node.Now, b *state.Batch) {
 	}
 }
 
-// auditReports logs what mergers have given up of some seconds of arrival, in the commit that releases their frames.
+// auditReports logs the bins that mergers have given up making among some seconds of arrival. The entries go in the commit that
+// releases those seconds' frames.
 func (l *leader) auditReports(now node.Now, reports []wire.Written, from, to reading.Second) {
 	for i := range reports {
 		for _, g := range reports[i].GivenUp {
@@ -86,10 +96,12 @@ type keyCheckpoint struct {
 	second reading.Second
 }
 
-// recorded returns how far history is written for all homes and for most, and the reports that name the rest.
+// recorded returns the second of arrival before which history is written for all shards, the second before which it is for most,
+// and the reports that name the other shards.
 //
-// A merger that was cut off has found nothing missing of the queries that it has not heard of. So a report counts in full only if it covers
-// the newest key. New queries may keep coming, so a report that covers the last checkpoint's key counts up to the checkpoint's second.
+// A merger knows nothing of the queries that it has not heard of, as when it was cut off, and their bins may be missing. So a
+// report counts in full only if it covers the newest query's key. New queries may keep coming faster than reports. So a report
+// that covers the last checkpoint's key counts too, up to the checkpoint's second.
 func (lm *layoutManager) recorded(lastKey uint64) (all, most reading.Second, reports []wire.Written) {
 	covered := func(p *wire.Written, second reading.Second) reading.Second {
 		switch hold := lm.View.Cluster.Recorded; {
@@ -110,7 +122,9 @@ func (lm *layoutManager) recorded(lastKey uint64) (all, most reading.Second, rep
 	return all, most, reports
 }
 
-// historyGivenUp returns the second of arrival before which history_hold_s lets no frames be held for history, or 0. It is of use only if it is after some second.
+// historyGivenUp returns the second of arrival before which frames are no longer held for history, written or not, since
+// history_hold_s has run out. It returns 0 if there is no such limit, if the stations' time is unknown, or if that second would
+// not be later than after.
 func (l *leader) historyGivenUp(now node.Now, after reading.Second) reading.Second {
 	c, hold := l.state.View.City, reading.Second(l.config.City.HistoryHoldS)
 	bin := reading.Second(c.HistoryBinS)
@@ -126,7 +140,9 @@ func (l *leader) historyGivenUp(now node.Now, after reading.Second) reading.Seco
 	return 0
 }
 
-// moveLead moves a lead on to a second of arrival, but for the groups that may have readings of the homes which the reports name. It fails if they are too many.
+// moveLead moves a lead on to a second of arrival. The groups that may have readings of the shards which the reports call behind
+// are listed as exceptions, and stay where they were. all is the second that every group has reached. moveLead reports false, and
+// changes nothing, if there would be too many exceptions.
 func moveLead(v *view.View, lead *view.Lead, all, to reading.Second, reports []wire.Written, homes func(*wire.Written) []city.StationID) bool {
 	var groups []city.StationID
 	for i := range reports {
@@ -150,8 +166,9 @@ func moveLead(v *view.View, lead *view.Lead, all, to reading.Second, reports []w
 	return true
 }
 
-// written returns the second before which history has been written, by the given measure, in every territory of the best
-// layout. For each territory the further of its mergers counts, and reports has those mergers' reports.
+// written returns the second before which history or the archive, as measure chooses, is written in every territory of some
+// layout. For each territory the further of its mergers counts, and the layout that has got furthest is used. reports has those
+// mergers' reports.
 func (lm *layoutManager) written(measure func(*wire.Written) reading.Second) (before reading.Second, reports []wire.Written) {
 	for _, id := range slices.Sorted(maps.Keys(lm.View.Layouts)) {
 		territories := lm.View.Layouts[id].Territories

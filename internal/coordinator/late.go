@@ -33,9 +33,10 @@ func (l *leader) raiseLate(now node.Now, b *state.Batch, late reading.Second) *c
 	return nil
 }
 
-// tendLate takes up a longer late_s in the city file. It states from which second a raise holds, once every group has an epoch with it.
+// tendLate raises late_s if the city file has a longer one. Once every group has an epoch with a raised late_s, it records from
+// which second the raise holds everywhere.
 func (l *leader) tendLate(now node.Now, b *state.Batch) {
-	_ = l.raiseLate(now, b, l.config.City.Schedule.Late()) // It is tried again until the time is known.
+	_ = l.raiseLate(now, b, l.config.City.Schedule.Late()) // A refusal is tried again at the next tick, until the time is known.
 	for i, added := range l.state.View.Cluster.AddedGraces {
 		if added.Everywhere != 0 {
 			continue

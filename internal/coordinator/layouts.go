@@ -25,12 +25,12 @@ type layoutManager struct {
 	nodes.Cluster
 	progress      map[string]map[int64]bool         // for each merger, the layouts in which it has caught up
 	writtenBy     map[string]map[int64]wire.Written // for each merger and layout
-	cramped       map[string]bool                   // the mergers that have no room for all of the newest layout
+	cramped       map[string]bool                   // by merger: it has no memory for all of its part of the newest layout
 	checkpoint    keyCheckpoint
 	caughtUpSince time.Duration // since when the newest layout has been caught up; 0 if it is not
 }
 
-// applyView restarts the overlap whenever the layouts change.
+// applyView follows a change of the layouts. The wait of layoutOverlap then begins again.
 func (lm *layoutManager) applyView(u *view.Update) {
 	if state.Touched(u.Layouts) {
 		_, newest := lm.latest()
@@ -92,7 +92,7 @@ func (lm *layoutManager) reconcile(now node.Now, b *state.Batch) {
 	}
 }
 
-// homesServed counts the groups whose territory in the layout has a live merger.
+// homesServed counts the shards whose territory in a layout has a live merger.
 func (lm *layoutManager) homesServed(now node.Now, id int64) (homes int) {
 	isUp := func(name string) bool { return lm.Registry.ByName[name] != nil && lm.Registry.ByName[name].Alive(now) }
 	for _, t := range lm.View.Layouts[id].Territories {
@@ -103,10 +103,14 @@ func (lm *layoutManager) homesServed(now node.Now, id int64) (homes int) {
 	return homes
 }
 
-// recordProgress notes in which layouts a merger has caught up. New queries always need some backfill, so a merger that has
-// caught up once stays so while its answers are current and at most a tenth of its queries are backfilling.
-// One that does not hear a running group must not take over from an older layout.
-// While some merger has no room for its parts of queries, their owners would wait for ever, so each counts only its own work.
+// recordProgress notes in which layouts a merger has caught up: its answers are current, and no query is backfilling. There are
+// three special cases:
+//   - New queries always need some backfill. So a merger that has caught up once stays so while at most a tenth of its queries
+//     are backfilling.
+//   - A merger that does not hear some running group has not caught up in a new layout, since it must not take over from an older
+//     one.
+//   - If some territory has no memory for its parts of queries, the mergers that own those queries would wait for ever. Each
+//     merger then counts only its own work.
 func (lm *layoutManager) recordProgress(now node.Now, m *nodes.Member, load *wire.MergerLoad) {
 	recent := lm.City.Schedule.Open(lm.Clock.Millis(now)) - 5
 	newest, _ := lm.latest()

@@ -133,7 +133,7 @@ func (l *leader) tick(now node.Now) {
 	}
 	l.registry.Tick(now)
 	l.clock.Update(l.registry.ClockSamples(now))
-	l.catalog.StationTime(now) // so that it is remembered if the stations fall silent
+	l.catalog.StationTime(now) // This call has the clock remember the stations' time, in case they fall silent.
 	l.decisionsDue = true
 	l.queue.resume()
 	l.nextTick = now.Mono + nodes.TickInterval
@@ -142,7 +142,8 @@ func (l *leader) tick(now node.Now) {
 	}
 }
 
-// startCommit collects whatever there is to write or to confirm. It returns when it should next be called.
+// startCommit gathers the waiting requests, the joining nodes and the decisions that are due into a batch, and starts to commit
+// it. It returns when it should next be called.
 func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	wake = l.nextTick
 	admitAt, waiting := l.registry.NextAdmission()

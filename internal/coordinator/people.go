@@ -9,8 +9,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
-// revocationOf returns the writes that end a person's access once b is committed. They are made in one step,
-// since tokens that were revoked one by one could make others faster.
+// revocationOf returns the writes that end a person's access once b is committed. They all go in one commit: if tokens were
+// revoked one by one, those that were left could make new ones faster.
 func (l *leader) revocationOf(b *state.Batch, person string) (writes []control.RecordWrite) {
 	left := access.Revoke(person, l.state.View.Records)
 	maps.DeleteFunc(left, func(key string, _ []byte) bool { return state.Touches(&b.Records, key) })
@@ -32,7 +32,8 @@ func (l *leader) revokePerson(b *state.Batch, person string) {
 	}
 }
 
-// readmitted reports whether all of a person's access is newer than a revision, as it is if they have been revoked and let in again since.
+// readmitted reports whether all of a person's tokens and sessions are newer than the revision seen, as they are if the person
+// has been revoked and let in again since. A late repeat of the revocation must not then take effect.
 func (l *leader) readmitted(b *state.Batch, person string, seen int64) bool {
 	writes := l.revocationOf(b, person)
 	return len(writes) > 0 && !slices.ContainsFunc(writes, func(w control.RecordWrite) bool { return !l.recordChanged(b, w.Key, seen) })

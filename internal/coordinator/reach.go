@@ -12,9 +12,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// etcd elects a leader by its own port, which can work while the one for nodes is cut off. So a leader that hears from no station,
-// merger or gateway hands over to a peer. The nodes may all be down instead, so it waits twice as long each time.
-// So does one that is cut off from only some (strays.go), since the next leader may be no better off.
+// etcd elects a leader over its own port, which can work while the port for nodes is cut off. So a leader that hears from no
+// station, merger or gateway hands the lead to another coordinator. The nodes may all be down instead, so it waits twice as long
+// before each further hand-over. A leader that only some nodes cannot reach (strays.go) also hands over and backs off, since the
+// next leader may be no better off.
 
 const (
 	minUnreached = 10 * time.Second
@@ -28,19 +29,20 @@ const (
 // A reach notes whether nodes get through to this coordinator. It is safe for concurrent use.
 type reach struct {
 	mu      sync.Mutex
-	silence backoff       // since it last heard a node
-	cut     backoff       // runs while some nodes cannot reach it
+	silence backoff       // counts the time since the coordinator last heard a node
+	cut     backoff       // counts the time for which some nodes cannot reach it
 	whole   time.Duration // how long it has led since it was last cut off
 
-	overdue atomic.Bool // a hand-over for a cut was due, and no other has led since
+	overdue atomic.Bool // a hand-over for a cut was due, and no other coordinator has led since
 }
 
 // A backoff times the hand-overs for one reason.
 type backoff struct {
-	led       time.Duration // with that reason, since the last hand-over
+	led       time.Duration // how long the coordinator has led with that reason, since the last hand-over
 	handOvers int
 }
 
+// pass adds some time, and reports whether a hand-over is due. Each hand-over doubles the wait for the next.
 func (b *backoff) pass(d time.Duration) (due bool) {
 	b.led += d
 	if b.led < minUnreached<<b.handOvers {
@@ -66,7 +68,8 @@ func (r *reach) pass(d time.Duration) bool {
 	return r.silence.pass(d)
 }
 
-// passCut is like pass, for a coordinator that may be cut off from some.
+// passCut notes that the coordinator has led for some more time, in which some nodes were cut off from it or none was. It reports
+// whether it should hand over for that reason.
 func (r *reach) passCut(d time.Duration, cutOff bool) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -82,8 +85,9 @@ func (r *reach) passCut(d time.Duration, cutOff bool) bool {
 	return false
 }
 
-// passInTerm is passCut for one second, by which a term has reached some age. A hand-over that fails is tried again.
-// That may be in the next term, since etcd refuses writes during a try, and the same coordinator can be elected again.
+// passInTerm calls passCut for one second of a term that has lasted for age. It goes on reporting true until a hand-over has
+// succeeded or the cut is gone. That may be in the next term, since etcd refuses writes during a hand-over, and the same
+// coordinator can be elected again.
 func (r *reach) passInTerm(age time.Duration, cutOff bool) bool {
 	if !cutOff && age <= reportsTake {
 		return false
@@ -96,7 +100,8 @@ func (r *reach) passInTerm(age time.Duration, cutOff bool) bool {
 // anotherLeads notes that there is nothing left to hand over.
 func (r *reach) anotherLeads() { r.overdue.Store(false) }
 
-// watch runs until a term ends. It counts ticks, so a leader that was paused does not take that for silence.
+// watch hands the lead over when that is due, and returns when the term ends. It counts ticks and not the clock's time, so that a
+// leader which was paused does not take the pause for silence.
 func (r *reach) watch(ctx context.Context, term *etcd.Term, backend etcd.Backend, cutOff func() bool, log *slog.Logger) {
 	ticks := time.NewTicker(time.Second)
 	defer ticks.Stop()
@@ -108,7 +113,7 @@ func (r *reach) watch(ctx context.Context, term *etcd.Term, backend etcd.Backend
 		}
 		cut := cutOff()
 		select {
-		case <-term.Done(): // Then that said nothing of the cut.
+		case <-term.Done(): // The term has ended, so cutOff's answer meant nothing.
 			return
 		default:
 		}

@@ -44,7 +44,8 @@ func (l *leader) regroup(now node.Now, b *state.Batch) {
 	}
 }
 
-// carryOut announces all the moves at once, so that a later leader finishes them. It announces none unless all the groups can be had.
+// carryOut adds the wanted groups, and announces all the shards' moves in one commit, so that a later leader finishes them. It
+// does nothing if some wanted group is retired, or cannot be given three stations.
 func (l *leader) carryOut(now node.Now, b *state.Batch, wanted *plan.Grouping) {
 	for _, g := range wanted.Groups {
 		if row := l.state.View.Groups[g.ID]; g.New && !l.epochs.CanSeat(now) || !g.New && (row.Retired || len(row.Epochs) == 0) {
@@ -76,7 +77,8 @@ func (l *leader) addSpareGroups(now node.Now, b *state.Batch, stations []city.St
 	}
 }
 
-// evenSeats changes the usual members of some groups whose last such change has been carried out.
+// evenSeats lets the planner change the usual members of some groups, to even out the stations' seats. A group is left alone
+// until its last such change has been carried out.
 func (l *leader) evenSeats(now node.Now, b *state.Batch, stations []city.StationID) {
 	v := &l.state.View
 	isAvailable := func(id city.StationID) bool { return l.epochs.IsAvailable(now, id) }

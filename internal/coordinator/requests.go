@@ -76,7 +76,7 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 		reply.Failure = l.registry.Remove(now, b, *r.Remove)
 	case r.Undrain != nil:
 		reply.Failure = l.registry.Drain(now, b, *r.Undrain, false)
-	case r.ChangeCoordinators != nil: // controlHandler gives the order, once the audit log has it
+	case r.ChangeCoordinators != nil: // This only checks the change. controlHandler orders it afterwards, once the audit log has it.
 		reply.Failure = refusalOf(l.config.Roster.CheckOrder(orderOf(r.ChangeCoordinators)))
 	case r.Forget != nil && l.config.addresses()[*r.Forget] != "":
 		reply.Failure = nodes.CoordinatorIsNeeded(*r.Forget)
@@ -125,18 +125,23 @@ func (l *leader) recordOf(b *state.Batch, token control.Token) (record access.Re
 	return record
 }
 
-// isUsersRecord tells rules and tokens from what gateways write by themselves.
+// isUsersRecord reports whether a record is one that users write, a rule or a token, and not one that gateways write by
+// themselves.
 func isUsersRecord(key string) bool {
 	return strings.HasPrefix(key, control.RulePrefix) || access.IsRecord(key)
 }
 
+// recordChanged reports whether a record may have changed since the revision seen, or changes in b.
 func (l *leader) recordChanged(b *state.Batch, key string, seen int64) bool {
 	return state.Touches(&b.Records, key) || l.state.MayHaveChanged(state.TopicOfRecord(key), key, seen)
 }
 
-// stale reports whether a request could undo a change that its caller had not seen. It may be a try that was given up and
-// has arrived late, after a later try has succeeded.
-// A gateway looks up what a user's request replaces only when it runs, so naming that proves nothing.
+// stale reports whether a request could undo a change that its caller had not seen: its subject has changed since the revision
+// Origin.Seen. Such a request may be an old try that its gateway gave up on, and that has arrived after a later try succeeded. A
+// request that would change nothing is not stale.
+//
+// A compare-and-swap of a user's record is checked too. The gateway looks up the old value only when it sends the request, so a
+// match does not show that the user had seen that value.
 func (l *leader) stale(b *state.Batch, r *control.Request) bool {
 	seen, subject := r.Origin.Seen, cmp.Or(r.Drain, r.Undrain, r.Remove, r.Forget, r.AbandonDisks)
 	if r.Ban != nil {

@@ -22,7 +22,8 @@ func keepToRole(v *view.View, m *nodes.Member, h *wire.Heartbeat) {
 		return
 	}
 	for i, load := range h.Station.Groups {
-		// It may still have a copy of such a log, which keeps it from being called drained.
+		// The station has no say in this group, so its figures are dropped. The entry stays, since it may still have a log of the
+		// group, and is then not drained.
 		if g := v.Groups[load.Group]; !g.MayVote(m.Station) && !slices.Contains(g.InitialMembers, m.Station) {
 			h.Station.Groups[i] = wire.GroupLoad{Group: load.Group}
 		}

@@ -9,7 +9,8 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 )
 
-// An embedded etcd keeps the list of coordinators itself, since it needs that before any row can be read.
+// This file shows and changes the list of coordinators. That list is no part of the view: an embedded etcd keeps it itself, since
+// it needs the list before any row can be read.
 
 // coordinators lists the coordinators that have not been removed. The list is empty if only the flags say who they are.
 func (c *Config) coordinators() (all []api.Coordinator) {

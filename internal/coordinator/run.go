@@ -112,7 +112,8 @@ func campaign(ctx context.Context, p *process.Process, c *Coordinator, backend e
 	}
 }
 
-// followFounding passes on an operator's word in the coordinator's folder, and removes that once the cluster's row has settled it.
+// followFounding watches the coordinator's folder for an operator's statement that this is the city's first cluster, and passes
+// it to the logic. It removes the statement once the cluster's row has settled the question.
 func followFounding(ctx context.Context, p *process.Process, c *Coordinator, backend etcd.Backend) {
 	for {
 		first := founding.SaysFirst(c.config.Dir)
@@ -132,6 +133,7 @@ func followFounding(ctx context.Context, p *process.Process, c *Coordinator, bac
 
 var errUnreadable = errors.New("cannot use what etcd holds")
 
+// serveTerm loads the store, has the coordinator lead, and returns why the term has ended.
 func serveTerm(p *process.Process, c *Coordinator, term *etcd.Term) error {
 	term.Memory = c.config.Memory
 	rows, err := term.Load()
@@ -164,7 +166,7 @@ func (a controlHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		replies <- &control.Reply{Failure: control.ErrInvalid.WithDetail("unreadable request: %v", err)}
 	} else {
-		if p := access.PrincipalOf(r.Context()); p.Limited() { // an administrator, who cannot act in another's name
+		if p := access.PrincipalOf(r.Context()); p.Limited() { // An administrator's token cannot act in another's name.
 			request.Origin.Token = control.Token{Name: p.Name, Digest: string(p.Digest())}
 		}
 		a.process.Do(func(now node.Now) {

@@ -16,9 +16,9 @@ import (
 
 // A sourceLease is what the leader has heard of a source in its own term.
 type sourceLease struct {
-	since time.Duration   // its first renewal
+	since time.Duration   // when its first renewal came
 	token string          // the token that came with the first renewal
-	until []time.Duration // by part
+	until []time.Duration // by part: when that part's lease runs out
 }
 
 func (l *leader) renewLeases(now node.Now, renewals []lease.Renewal) {

@@ -10,7 +10,8 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// succeed records whose history the cluster continues. Only the seconds of the move can be changed afterwards.
+// succeed records which earlier clusters' history this cluster continues. That list cannot be changed afterwards, though the rest
+// of the succession can.
 func (l *leader) succeed(b *state.Batch, s *view.Succession) *control.Failure {
 	cluster := *cmp.Or(b.Cluster, &l.state.View.Cluster)
 	if was := cluster.Succession.Earlier; len(was) > 0 && !slices.Equal(was, s.Earlier) {
@@ -21,7 +22,8 @@ func (l *leader) succeed(b *state.Batch, s *view.Succession) *control.Failure {
 	return nil
 }
 
-// agreeOnMasks notes that a gateway has compared the store's masks since the view named some second.
+// agreeOnMasks clears the cluster's MasksUnsure, since a gateway has compared the view's masks with the history store's. unsure
+// is the value that the gateway saw. If it has changed since, the masks must be compared again.
 func (l *leader) agreeOnMasks(b *state.Batch, unsure reading.Second) {
 	cluster := *cmp.Or(b.Cluster, &l.state.View.Cluster)
 	if cluster.MasksUnsure == unsure {

@@ -14,10 +14,10 @@ import (
 // Nodes and gateways' calls that cannot reach the leader keep trying the other coordinators, which turn them away and tell the
 // leader. From those reports the leader can tell a partition from an outage, although some nodes still reach it.
 
-// strayFor is how long such a report counts. It outlasts a try at a leader that does not answer.
+// strayFor is how long such a report counts. It outlasts a node's attempt to reach a leader that does not answer.
 const strayFor = 2*limits.CoordinatorTimeout + time.Second
 
-// strays holds reports of nodes and calls that could not reach the leader and were turned away elsewhere, as the times until which each report counts.
+// strays records, for the nodes and for the calls that other coordinators have turned away, until when each report counts.
 type strays struct {
 	nodes map[string]time.Duration
 	calls time.Duration
@@ -26,7 +26,8 @@ type strays struct {
 	calledAt time.Duration
 }
 
-// note takes the report in a coordinator's heartbeat. A call that was turned away usually reaches the leader before that does.
+// note takes the report in a coordinator's heartbeat. A call that was turned away normally goes on to reach the leader before
+// that report does. So the report counts only if no call has lately come.
 func (s *strays) note(now node.Now, registry *nodes.Registry, turned wire.TurnedAway) {
 	for _, name := range turned.Nodes {
 		if registry.ByName[name] != nil {
@@ -50,7 +51,7 @@ func (c *Coordinator) CutOff(now node.Now) bool {
 	if l == nil {
 		return false
 	}
-	// If the other coordinators cannot report, any silent node may be looking for it.
+	// If no other coordinator is heard, there are no reports, and any silent node may be looking for the leader.
 	peers := slices.DeleteFunc(slices.Clone(l.registry.Central), func(m *nodes.Member) bool {
 		return m.Role != view.Coordinator || m.Name == c.config.Self.Name
 	})
@@ -67,7 +68,7 @@ func (c *Coordinator) CutOff(now node.Now) bool {
 	return now.Mono < l.strays.calls || max(missed[view.Station], missed[view.Merger], missed[view.Gateway]) > 0
 }
 
-// turnAway tells a node who leads.
+// turnAway tells a node who leads, and notes the node for this coordinator's next report to the leader.
 func (c *Coordinator) turnAway(name string) {
 	c.env.Send(name, &wire.ViewUpdate{Leader: c.following, Coordinators: c.config.addresses(), Replaced: c.config.isReplaced()})
 	if c.following != "" && !slices.Contains(c.turnedAway.Nodes, name) {

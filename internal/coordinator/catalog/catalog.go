@@ -1,5 +1,16 @@
-// Package catalog makes clients' changes to queries and records. It refuses a query
-// that is over its token's limit (quota.go), or for which the cluster has no room (room.go).
+// Package catalog makes clients' changes to queries and records. It refuses a query that is over its token's limit (quota.go), or
+// for which the cluster has no room (room.go).
+//
+// Every change is added to the batch of the next commit, and is judged against the view as it will be with that batch.
+//
+// # Words
+//
+//   - A record is a keyed value in the view, such as a token, an alert rule or a network.
+//   - A query's key is a number that is never used again. A changed query is a new generation, with a new key.
+//   - A query's cost is what it counts against its token's limit. Its Memory is what it takes at a merger, and its Kept what it
+//     takes at each gateway, with its answers.
+//   - A deleted query that keeps history leaves a row behind, until history has its last bins.
+//   - The record of an ended query tells subscribers that the query has left their stream (package ended).
 package catalog
 
 import (
@@ -37,8 +48,8 @@ type Catalog struct {
 	writes      writeLimit
 	rules       ruleIndex
 	ended       endedLog
-	migrated    bool          // no deleted query is left in the records of 0.9.0
-	inherited   bool          // the next key must be above all that others can have given out
+	migrated    bool          // no deleted query is left in the records in which 0.9.0 kept them
+	inherited   bool          // the next key must first skip all that an earlier leader or cluster can have given out
 	redateAt    time.Duration // when next to look for queries that were dated ahead
 }
 
@@ -51,7 +62,8 @@ func New(info nodes.Cluster, queries *querylog.Log, maxRowBytes int) *Catalog {
 	}
 }
 
-// PutQueries registers the queries of one request, which has one sender. Ends is as in control.Request.
+// PutQueries registers the queries of one request, which all have the same owner, and returns a result for each. ends has, by id,
+// the key of an existing query that the new one may replace.
 func (c *Catalog) PutQueries(now node.Now, b *state.Batch, queries []view.Query, ends map[string]uint64) (results []control.PutResult, _ *control.Failure) {
 	created, known := c.StationTime(now)
 	if !known {
@@ -79,7 +91,8 @@ func (c *Catalog) GetQuery(b *state.Batch, id string) (*view.Query, *control.Fai
 	return nil, control.ErrNotFound.WithDetail("there is no query %q", id)
 }
 
-// endTime dates the end of a query or a rule, which does not wait for a station to confirm the time.
+// endTime returns the time with which a deletion is dated: the stations' time if it is known, and otherwise the leader's
+// estimate. Unlike a new query, a deletion need not wait for the stations.
 func (c *Catalog) endTime(now node.Now) int64 {
 	if millis, known := c.StationTime(now); known {
 		return millis
@@ -101,8 +114,8 @@ func (c *Catalog) DeleteQueries(now node.Now, b *state.Batch, refs []control.Que
 
 var noQuery = new(view.Query)
 
-// putQuery registers a query, or puts a changed one in its place. Repeating an identical request returns the first result.
-// A query whose key is ends is deleted in the same commit, unless the new one is refused.
+// putQuery registers a query, or puts a changed one in its place. Repeating an identical request returns the first result. If a
+// query with the same id has the key ends, it is deleted in the same commit, unless the new one is refused.
 func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, ends uint64, quota *quota, created int64) control.PutResult {
 	old := cmp.Or(b.Queries.Get(q.ID), noQuery)
 	exists := old != noQuery
@@ -154,21 +167,23 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, ends uint
 	}
 	if exists && q.Changed == nil {
 		drop(b, old, created)
-	} else if exists && old.HistoryKey() != q.HistoryKey() && c.hasBins(old, created) { // A restore gives it another history, and its own ends.
+	} else if exists && old.HistoryKey() != q.HistoryKey() && c.hasBins(old, created) { // A restore has given the query another history. Its own history ends here, and keeps a row until its last bins are stored.
 		keepRow(b, view.Deleted{Query: old, AtMS: created})
 	}
 	b.Queries.Put(&q)
 	return control.PutResult{IsNew: true, Key: q.Key, Created: q.Created, FirstEnd: q.FirstEnd}
 }
 
-// hasBins reports whether a query's first bin has ended by some time. A restore registers each query just before it gives it a history.
+// hasBins reports whether a query keeps history, and its first bin has ended by some time. A restore registers each query just
+// before it gives it a history, and such a query has no bins of its own to keep.
 func (c *Catalog) hasBins(q *view.Query, millis int64) bool {
 	bin := reading.Second(c.City.HistoryBinS)
 	return q.KeepsHistory() && q.FirstBin(bin)+bin <= reading.SecondOf(millis)
 }
 
-// nextKey gives out a key at some time. A leader cannot tell whether its store is a snapshot, after which others gave out keys
-// that history still has. So its first one is above all that can have been given out by now.
+// nextKey returns the key for a new query that is made at some time. A leader cannot tell whether its store was restored from a
+// snapshot, after which other keys were given out that history still has. So its first key is above all that can have been given
+// out by now.
 func (c *Catalog) nextKey(b *state.Batch, millis int64) uint64 {
 	if c.inherited {
 		b.SkipKeysUntil(millis)
@@ -180,15 +195,16 @@ func (c *Catalog) nextKey(b *state.Batch, millis int64) uint64 {
 // SkipKeys makes the next key greater than all that an earlier cluster can have given out. Every later leader skips them anyway.
 func (c *Catalog) SkipKeys() { c.inherited = true }
 
-// Repeats reports whether putting q would only make a stored query what it is already.
+// Repeats reports whether putting q would leave a stored query as it is, as when a request is sent twice.
 func Repeats(stored, q *view.Query) bool {
 	return bytes.Equal(stored.Request, q.Request) && (q.Changed == nil || q.FirstKey() == stored.FirstKey() && q.Continues == stored.Continues && q.MinCount == stored.MinCount)
 }
 
-// firstEnd returns the end of the first window that is not sealed yet. It may have ended already, but no query has had
-// its answer for it, so the new one is answered together with them. Mergers that hear of the query too late backfill it.
+// firstEnd returns the end of a new query's first window, which is the first that is not sealed yet. That window may have ended
+// already, but no query has had its answer for it, so the new query is answered together with the others. Mergers that hear of
+// the query too late backfill it.
 //
-// A query that is changed begins where its last generation ends.
+// A changed query begins where its previous generation ends.
 func (c *Catalog) firstEnd(q *view.Query) reading.Second {
 	refresh, after := reading.Second(q.Refresh), c.sealedAt(q.Created)
 	if earlier := q.Earlier(); len(earlier) > 0 {
@@ -205,13 +221,13 @@ func (c *Catalog) handOver(old, next *view.Query, millis int64) reading.Second {
 		return sealed
 	}
 	until := sealed - old.Delay
-	for _, g := range old.Earlier() { // subscribers have already had a gap for these generations
+	for _, g := range old.Earlier() { // Subscribers have already been sent a gap for these generations' windows.
 		until = max(until, min(g.Until, sealed))
 	}
 	return until
 }
 
-// sealedAt returns the latest end of a window that a query made at some time does not have.
+// sealedAt returns the end of the last window that is too old for a query which is made at some time.
 func (c *Catalog) sealedAt(millis int64) reading.Second {
 	return max(c.City.Schedule.Open(millis), reading.SecondOf(millis-maxFirstEndAgeMS))
 }

@@ -6,7 +6,8 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// drop deletes a query at some time. If it keeps history, its row stays. That takes less room than the query did, so no deletion is refused.
+// drop deletes a query at some time. If the query keeps history, a row for it stays until its last bins are stored. That row
+// takes less room than the query did, so a deletion is never refused.
 func drop(b *state.Batch, q *view.Query, millis int64) {
 	b.Queries.Drop(q.ID)
 	if q.KeepsHistory() {
@@ -14,13 +15,14 @@ func drop(b *state.Batch, q *view.Query, millis int64) {
 	}
 }
 
+// keepRow stores the row of a deleted query, from which mergers make its last bins.
 func keepRow(b *state.Batch, d view.Deleted) {
 	row := d.Row()
-	row.Kept = min(row.Kept, control.Size(row)) // Gateways keep no answers of it.
+	row.Kept = min(row.Kept, control.Size(row)) // Gateways keep no answers of a deleted query.
 	b.Queries.Put(row)
 }
 
-// ReleaseDeleted removes the rows of some deleted queries. A gateway has found that history has all of them.
+// ReleaseDeleted removes the rows of some deleted queries, once a gateway has found that history has all their bins.
 func (c *Catalog) ReleaseDeleted(b *state.Batch, rowIDs []string) {
 	for _, id := range rowIDs {
 		if view.IsDeletedRow(id) && b.Queries.Peek(id) != nil {

@@ -23,7 +23,7 @@ type endedLog struct {
 	queries, bytes int           // totals over records
 
 	batch   *state.Batch // the newest batch in which a query has ended
-	written int          // how many full records it has
+	written int          // how many of that batch's records are full
 }
 
 type endedRecord struct {
@@ -61,7 +61,7 @@ func (l *endedLog) dropOldest(b *state.Batch) {
 
 func (l *endedLog) applyView(u *view.Update) {
 	for _, key := range u.Records.Drop {
-		if ended.IsRecord(key) { // They go oldest first.
+		if ended.IsRecord(key) { // Records are dropped oldest first, so this is the first of the list.
 			l.queries, l.bytes, l.records = l.queries-l.records[0].queries, l.bytes-l.records[0].bytes, l.records[1:]
 		}
 	}

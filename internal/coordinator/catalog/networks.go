@@ -19,7 +19,8 @@ const (
 	// A network's row has at most maxVersions versions. An older version is forgotten only once no window or bin can need it.
 	maxVersions = 64
 
-	// A new version comes into force after this long, and a second more for so many segments. By then the nodes have loaded it.
+	// A new version comes into force after leastNotice seconds, and one more for each segmentsPerSecond segments. By then the
+	// nodes have loaded it.
 	leastNotice       = 3
 	segmentsPerSecond = 50_000
 )
@@ -122,8 +123,9 @@ func queriesOn(b *state.Batch, network string) []*view.Query {
 	return slices.DeleteFunc(b.Queries.OnNetworks(), func(q *view.Query) bool { return q.Network != network || view.IsDeletedRow(q.ID) })
 }
 
-// admitOnNetwork refuses a query whose network does not exist, and otherwise gives it that network's estimate of memory.
-// It returns the time at which the query counts as made, which is not before the version that it gets.
+// admitOnNetwork refuses a query on a network that does not exist, or one too many on networks. Otherwise it sets the query's
+// estimate of memory from the network. It returns the time at which the query counts as made, which is not before the network's
+// newest version was.
 func (c *Catalog) admitOnNetwork(b *state.Batch, q *view.Query, created int64) (int64, *control.Failure) {
 	if q.Network == "" {
 		return created, nil
@@ -139,7 +141,8 @@ func (c *Catalog) admitOnNetwork(b *state.Batch, q *view.Query, created int64) (
 	return max(created, n.Newest().CreatedMS), nil
 }
 
-// tableBytes returns what some queries' tables and maps take at each gateway. It is not in their Kept, since it changes with their networks.
+// tableBytes returns the memory that some queries' answers and their networks' maps take at each gateway. It is not part of the
+// queries' Kept, since it changes with each version of their networks.
 func (k *roomKeeper) tableBytes(now node.Now, networks map[string]view.Network, queries []*view.Query) (bytes int) {
 	mapBytes := map[string]int{}
 	for _, q := range queries {

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// redateEvery is long, since each time takes a look at every query of version 0.3.0.
+	// redateEvery is the time between runs of RedateQueries. It is long, since each run looks at every query that version 0.3.0
+	// made.
 	redateEvery = 30 * time.Second
 	// A query that is dated less than this many milliseconds ahead is left to wait.
 	minAheadMS = 10_000
@@ -19,12 +20,12 @@ const (
 	redatedBytes = 4 << 20
 )
 
-// RedateQueries dates again the standing queries that an earlier version dated ahead, which would have no window until then.
-// Each becomes a new generation, as if it had been changed. Most stations must be alive.
+// RedateQueries corrects the standing queries that version 0.3.0 dated in the future by a wrong clock, and that would have no
+// window until that date. Each becomes a new generation, as if it had been changed. Most stations must be alive.
 //
-// A query that was made before the clocks were set back is ahead too, but its subscribers may have had windows, and must
-// not be sent earlier ones. The groups have then sealed seconds about as late as its date, so it is left alone.
-// So is one that was changed, since its subscribers have had a gap up to its date.
+// A query that was made before the clocks were set back is dated in the future too. But its subscribers may have had windows, and
+// must not be sent earlier ones. The groups have then sealed seconds about as late as its date, so it is left alone. So is a
+// query that was changed, since its subscribers have had a gap up to its date.
 func (c *Catalog) RedateQueries(now node.Now, b *state.Batch) {
 	if now.Mono < c.redateAt {
 		return
@@ -74,8 +75,9 @@ func (c *Catalog) newestSeal() (millis int64) {
 	return millis
 }
 
-// MigrateDeleted gives rows to the deleted queries that 0.9.0 kept in records, and reports whether there were any.
-// It uses up a key, so that no report of a merger that has not heard of those rows releases their frames.
+// MigrateDeleted gives rows to the deleted queries that 0.9.0 kept in records, and reports whether there were any. It also uses
+// up a key. A merger's report then counts only once the merger has heard of that key, and so of those rows, whose frames it would
+// otherwise release.
 func (c *Catalog) MigrateDeleted(b *state.Batch, millis int64) bool {
 	if c.migrated {
 		return false

@@ -22,12 +22,12 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A merger that has not counted a query after this long never will: the query was deleted, or never committed.
+// A merger that has not reported on a query after this long never will: the query was deleted, or never committed.
 const uncountedFor = 10 * time.Second
 
 const (
-	// maxStoredBytes bounds the control.Size of all queries. Packed, they take a third of that
-	// in the leader's memory and in etcd, and at most twice as much with dead entries.
+	// maxStoredBytes bounds the control.Size of all queries. In their stored form they take a third of that in the leader's
+	// memory and in etcd, and at most twice as much with the entries of removed queries.
 	maxStoredBytes = 2560 << 20
 	// The queries may also take only 1/storedShare of a coordinator's memory. A coordinator that takes over holds them twice, beside the audit log and etcd.
 	storedShare = 4
@@ -35,30 +35,31 @@ const (
 	maxRecordBytes = limits.MessageBytes / 8
 )
 
-// roomKeeper refuses the queries for which there is no room, whatever the token. What a query takes at the coordinators and
-// the gateways is known beforehand. For the mergers it goes by their heartbeats, and by an estimate for the queries that are
-// newer. A query that it lets in wrongly is suspended by the mergers.
+// A roomKeeper refuses the queries for which the cluster has no room, whatever their token's limit. What a query takes at the
+// coordinators and the gateways is known beforehand. For the mergers it goes by the memory in their heartbeats, plus an estimate
+// for the queries that are newer than those. If it admits a query wrongly, the mergers suspend that query.
 type roomKeeper struct {
 	nodes.Cluster
-	recent []registration // in order of key
-	total  int            // bytes, of all registrations in this term
+	recent []registration // the queries of the last uncountedFor, in order of key
+	total  int            // the estimated bytes at a merger of all the queries of this term
 
 	recordSizes map[string]int // of the committed records
 	recordBytes int            // their sum
 
-	batch         *state.Batch // the newest that a query was offered to
-	gatewayMemory int          // the least that any gateway had when it began
-	tables        int          // what the queries on networks then took there, besides their Kept
-	storedBytes   int          // what the coordinator with least memory could then hold, since any may lead
+	batch         *state.Batch // the batch for which measure has worked out the next three fields
+	gatewayMemory int          // the memory for queries of the gateway that has least
+	tables        int          // what the queries on networks take at each gateway, besides their Kept
+	storedBytes   int          // the bytes of queries that the coordinator with least memory can hold, since any may lead
 
 	layout int64
-	byHome map[city.StationID]*view.Territory // in that layout
+	byHome map[city.StationID]*view.Territory // the territory of each shard in that layout
 }
 
+// A registration is a query that was lately admitted, and that the mergers may not have measured yet.
 type registration struct {
 	key    uint64
 	at     time.Duration
-	before int // the total before it
+	before int // the roomKeeper's total before this query
 }
 
 func (k *roomKeeper) applyView(u *view.Update) {
@@ -78,6 +79,7 @@ func (k *roomKeeper) applyView(u *view.Update) {
 	}
 }
 
+// add counts a query that has been admitted.
 func (k *roomKeeper) add(now node.Now, q *view.Query) {
 	// A key is used again if the commit that gave it out has failed.
 	for n := len(k.recent); n > 0 && k.recent[n-1].key >= q.Key; n-- {
@@ -88,7 +90,8 @@ func (k *roomKeeper) add(now node.Now, q *view.Query) {
 	k.total += q.Memory
 }
 
-// uncounted returns the estimated bytes of the queries after a key.
+// uncounted returns the estimated bytes of the recent queries after a key, which a merger that has measured only up to that key
+// has yet to take on.
 func (k *roomKeeper) uncounted(now node.Now, key uint64) int {
 	for len(k.recent) > 0 && now.Mono-k.recent[0].at > uncountedFor {
 		k.recent = k.recent[1:]
@@ -125,8 +128,9 @@ func (k *roomKeeper) refusalByMergers(now node.Now, q *view.Query) *control.Fail
 	return nil
 }
 
-// refusalByPair goes by the memory of the smaller merger, even while that is away, since both must hold the query.
-// For the rest, either merger's word is enough, so that a slow one stops nobody.
+// refusalByPair returns why a territory's mergers have no room for a query, or nil. Both must hold the query, so it goes by the
+// total memory of the smaller, even while that one is away. For the memory in use and the CPU, it is enough that one live merger
+// has room, so that a slow merger stops nobody.
 func (k *roomKeeper) refusalByPair(now node.Now, t *view.Territory, q *view.Query) (refusal *control.Failure) {
 	var reports []wire.MergerRoom
 	memory := math.MaxInt
@@ -157,7 +161,8 @@ func (k *roomKeeper) takesRecord(w *control.RecordWrite) bool {
 
 const megabyte = 1e6
 
-// CheckFit refuses a coordinator that starts with under half of the memory for which the queries would have been admitted. A memory of 0 is not known.
+// CheckFit returns an error if a coordinator's memory is less than half of what the stored queries would have needed to be
+// admitted. A memory of 0 means that it is not known, and passes.
 func CheckFit(queries *querylog.Log, memory int) error {
 	if needed := queries.Usage().Bytes * storedShare / 2; memory > 0 && needed > memory {
 		return fmt.Errorf("a coordinator needs %d MB of memory for the cluster's queries, and this one's machine, control group or resource limits allow %d", needed>>20, memory>>20)
@@ -165,7 +170,8 @@ func CheckFit(queries *querylog.Log, memory int) error {
 	return nil
 }
 
-// measure finds out, once for each batch, what the gateways and coordinators have room for. Either may be away, since each holds every query.
+// measure works out, once for each batch, how much room the gateways and the coordinators have. Those that are away count too,
+// since each of them must hold every query.
 func (k *roomKeeper) measure(now node.Now, b *state.Batch) {
 	if k.batch == b {
 		return
@@ -186,7 +192,7 @@ func (k *roomKeeper) measure(now node.Now, b *state.Batch) {
 	}
 }
 
-// refusalBySize goes by the gateway and the coordinator with least memory.
+// refusalBySize returns why the coordinator or the gateway with least memory has no room for a query, or nil.
 func (k *roomKeeper) refusalBySize(now node.Now, b *state.Batch, q *view.Query) *control.Failure {
 	k.measure(now, b)
 	used := b.Queries.Usage
@@ -200,7 +206,7 @@ func (k *roomKeeper) refusalBySize(now node.Now, b *state.Batch, q *view.Query) 
 		asMade.Created = networks[q.Network].Newest().CreatedMS
 		tables = k.tableBytes(now, networks, others)
 		kept += k.tableBytes(now, networks, append(others, &asMade)) - tables
-		k.batch = nil // Its tables count for the next query, if it is accepted.
+		k.batch = nil // Measure again for the next query, since this one's answers count if it is admitted.
 	}
 	if free := limits.RoomFor(kept, k.gatewayMemory) - used.Kept - tables; kept > free {
 		return control.ErrOverLimit.WithDetail("the gateways are short of memory: this query and its answers need %.2f MB, and %.2f MB are left for one of its size. "+
@@ -209,6 +215,7 @@ func (k *roomKeeper) refusalBySize(now node.Now, b *state.Batch, q *view.Query) 
 	return nil
 }
 
+// refusalBy returns why one merger has no memory or CPU for a query, or nil.
 func (k *roomKeeper) refusalBy(now node.Now, room *wire.MergerRoom, q *view.Query) *control.Failure {
 	free := limits.RoomFor(q.Memory, room.Memory) - room.MemoryUsed
 	if q.Memory > free {
@@ -226,9 +233,10 @@ func (k *roomKeeper) refusalBy(now node.Now, room *wire.MergerRoom, q *view.Quer
 	return nil
 }
 
-// territoriesOf returns the territories of a layout that hold vertices of a query's area.
+// territoriesOf returns the territories of a layout that a query's area reaches, judged by a sample of its vertices. A query on a
+// network reaches all.
 func (k *roomKeeper) territoriesOf(q *view.Query, layout int64) (reached []*view.Territory) {
-	const samples = 16 // of each outline
+	const samples = 16 // about how many vertices of each outline are tried
 	if all := k.View.Layouts[layout].Territories; len(all) == 1 || q.Network != "" {
 		for i := range all {
 			reached = append(reached, &all[i])
@@ -260,7 +268,7 @@ func (k *roomKeeper) territoriesOf(q *view.Query, layout int64) (reached []*view
 	return reached
 }
 
-// withDeleted ends a refusal, if deleted queries take some of the room.
+// withDeleted returns a sentence to add to a refusal if deleted queries still take some of the room, and otherwise "".
 func withDeleted(b *state.Batch) string {
 	if b.Queries.Usage.Deleted == 0 {
 		return ""

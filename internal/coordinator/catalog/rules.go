@@ -12,14 +12,14 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// A ruleIndex has what each committed alert rule is on. Gateways hold a rule against its query too,
-// but only the leader sees both of two changes that are made at once.
+// A ruleIndex says which query each committed alert rule watches, and which of its values. A query must not be changed so that a
+// rule loses its value. Gateways check that too, but only the leader sees both of two changes that are made at once.
 type ruleIndex struct {
-	queryOf map[string]string               // by the record's key
-	byQuery map[string]map[string]*api.Rule // and then by that key
+	queryOf map[string]string               // the query's id, by the key of the rule's record
+	byQuery map[string]map[string]*api.Rule // the rules, by the query's id and then by that key
 }
 
-// ruleIn returns what a record's rule is on, or nil unless it is a rule on one query.
+// ruleIn returns the query and the value that a record's rule watches, or nil unless the record is a rule on one query.
 func ruleIn(key string, value []byte) *api.Rule {
 	var r api.Rule
 	if !strings.HasPrefix(key, control.RulePrefix) || json.Unmarshal(value, &r) != nil || r.Query == "" {
@@ -52,7 +52,8 @@ func (x ruleIndex) forget(key string) {
 	}
 }
 
-// checkKept refuses to take from a query what one of its rules is on. A rule that b removes still counts, since a commit may be cut short.
+// checkKept refuses a change of a query that would remove a quantile or a threshold which one of its rules watches. A rule that b
+// removes still counts, since a commit may be written only in part.
 func (x ruleIndex) checkKept(b *state.Batch, old, q *view.Query) *control.Failure {
 	if old == noQuery || slices.Equal(old.Quantiles, q.Quantiles) && slices.Equal(old.Thresholds, q.Thresholds) {
 		return nil
@@ -73,7 +74,8 @@ func (x ruleIndex) checkKept(b *state.Batch, old, q *view.Query) *control.Failur
 	return nil
 }
 
-// lacksQuery reports whether a rule is on something that no query answers, once b is committed.
+// lacksQuery reports whether a record is a rule whose query will not exist once b is committed, or will not have the value that
+// the rule watches.
 func lacksQuery(b *state.Batch, w *control.RecordWrite) bool {
 	r := ruleIn(w.Key, w.Value)
 	if r == nil {

@@ -9,19 +9,21 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// etcd keeps every version of a row for a minute or two, and mergers and gateways are sent each. So the large rows
-// that all tokens write, however often they replace or delete them, are limited together.
+// etcd keeps every version of a row for a minute or two, and mergers and gateways are sent each version. Replacing or deleting
+// large rows again and again could therefore fill them, within every other limit. So one token bucket limits the bytes of large
+// rows that all tokens write together.
 const (
 	writtenPerSecond = 4 << 20
 	writtenAtOnce    = 128 << 20
-	smallRow         = 4 << 10 // and so never refused: a token's revocation, an alert's state, an ordinary query
+	// a row up to this size is never refused: a token's revocation, an alert's state, an ordinary query
+	smallRow = 4 << 10
 )
 
 type writeLimit struct{ *rate.Limiter }
 
 func newWriteLimit() writeLimit { return writeLimit{rate.NewLimiter(writtenPerSecond, writtenAtOnce)} }
 
-// spend counts a row, or refuses it.
+// spend takes a row's bytes from the bucket, or returns a refusal if they are not there.
 func (l writeLimit) spend(now node.Now, bytes int) *control.Failure {
 	if bytes <= smallRow || l.AllowN(time.Unix(0, int64(now.Mono)), bytes) {
 		return nil

@@ -11,8 +11,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A station that a pair has dropped was dead, slow or cut off, and one whose disk is steadily slow delays its pairs without being dropped.
-// As a spare either looks healthy, so the only way to know is to try it again. Each try can delay its groups, so they get rarer while they fail.
+// A station that a pair has dropped was dead, slow or cut off. And a station whose disk is steadily slow delays its pairs without
+// being dropped. Either looks healthy as a spare, so the only way to know whether it has recovered is to try it again. Each try
+// can delay its groups. So the station is benched first, with exponential backoff: for firstBench, and twice as long after each
+// further failure, up to maxBench.
 
 const (
 	firstBench = 4 * time.Second
@@ -23,18 +25,19 @@ const (
 	// slowTicks is how long a disk must stay slow while its station is in a pair, since the first figure may be from an earlier try.
 	slowTicks = 3
 
-	// A heartbeat that arrives within timeToHear of an epoch's row may have been sent before the row reached the station.
-	// To count it would make a sound station lag when several of its groups are handed over in turn, and replacing that station would hand over more.
+	// A heartbeat that arrives within timeToHear of an epoch's row may have been sent before the row reached the station, so it
+	// does not show that the station is out of touch. Otherwise a sound station would seem to lag when several of its groups are
+	// handed over in turn, and replacing it would cause more hand-overs.
 	timeToHear = 500 * time.Millisecond
 )
 
-// A bench keeps a station from new seats, and from the lead.
+// A bench is the time for which a station is given no new seat, and is not chosen as a writer or a backup.
 type bench struct {
 	until  time.Duration
 	length time.Duration
 
 	slowDisk bool
-	slowFor  int // ticks in a row for which it has had that in a pair
+	slowFor  int // for how many ticks in a row its disk has been slow while it was in a pair
 }
 
 // judgeDisks benches the stations that have delayed their pairs for a while.
@@ -63,14 +66,15 @@ func (m *Manager) judgeDisks(now node.Now) {
 	}
 }
 
-// delaysItsPairs reports whether a station should give way to a spare.
+// delaysItsPairs reports whether a station's disk has been slow for long enough that it should give way to a spare.
 func (m *Manager) delaysItsPairs(id city.StationID) bool {
 	return m.stations[id] != nil && m.stations[id].bench.slowFor >= slowTicks
 }
 
+// strike benches a station, for twice as long as the last time unless that was long ago.
 func (m *Manager) strike(now node.Now, id city.StationID) {
 	s := m.stations[id]
-	if s == nil || now.Mono < s.bench.until { // one fault is seen by all of its groups
+	if s == nil || now.Mono < s.bench.until { // One fault is seen by all of the station's groups, and counts once.
 		return
 	}
 	if now.Mono > s.bench.until+max(2*s.bench.length, 30*time.Second) {
@@ -80,7 +84,8 @@ func (m *Manager) strike(now node.Now, id city.StationID) {
 	s.bench.until = now.Mono + s.bench.length
 }
 
-// noteSwitches benches the member that an epoch's newest term has left out, and notes one that has not heard of that term, or of the epoch.
+// noteSwitches benches the member that an epoch's newest switch has left out of the pair. It also marks as OutOfTouch any member
+// that has not heard of that term, or of the epoch.
 func (g *group) noteSwitches(e *epoch.Epoch, w *watch) {
 	w.term, w.since = max(w.term, e.FirstTerm()), cmp.Or(w.since, g.now.Mono)
 	for _, p := range e.Members {

@@ -137,8 +137,9 @@ func (g *group) unheard(e *epoch.Epoch) []city.StationID {
 	return stationsOf(e.Members)
 }
 
-// describeSilentMachines names the machines that count for the groups' placement although none of their stations is heard.
-// That advice is only for the last machine that runs. In a city's outage it would list all stations for each group, and stall the leader.
+// describeSilentMachines returns advice to drain the machines that count for the groups' placement although none of their
+// stations is heard. It returns "" unless just one machine runs. In a city's outage it would list all stations for each group,
+// and stall the leader.
 func (g *group) describeSilentMachines() string {
 	if len(g.machinesSeen) != 1 {
 		return ""
@@ -198,7 +199,8 @@ func (g *group) describeDoubt(e *epoch.Epoch) string {
 	return fmt.Sprintf("%s are incomplete, because the disks of %s have lost readings.%s", span, names(stationsOf(e.Members)), g.describeGivingUp(e))
 }
 
-// describeGivingUp names the command that would have an epoch's late readings taken again, if any would.
+// describeGivingUp returns a sentence with the command that gives up an epoch in doubt, so that late readings are taken again. It
+// returns "" if that would not help.
 func (g *group) describeGivingUp(e *epoch.Epoch) string {
 	var down, replaced []string
 	for seat, p := range e.Members {

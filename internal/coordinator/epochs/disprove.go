@@ -10,9 +10,12 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// This file masks the seconds of a close that a merger shows too late to have been made from old copies.
+// An epoch that is closed from disks alone may have been closed from old copies of them, and so lack saved readings. A merger
+// that was away can show that afterwards, by a stamp that goes beyond the chosen log. A close cannot be taken back, so this file
+// masks the seconds that may be wrong.
 
-// RecordDisproofs takes the stamps in a merger's heartbeat that go beyond a closed log. It repeats them until its view has the mask.
+// RecordDisproofs takes the stamps in a merger's heartbeat that go beyond the log of a closed epoch. The merger repeats them
+// until its view has the mask.
 func (m *Manager) RecordDisproofs(seals []wire.SeenSeal) {
 	for _, s := range seals {
 		e := m.committedEpoch(epoch.ID{Group: s.Group, Number: s.Stamp.Number})
@@ -37,11 +40,12 @@ func (g *group) takeDisproofs() {
 	delete(g.disproofs, g.id)
 }
 
-// maskIfDisproved masks each close only once, so an operator can undo that.
+// maskIfDisproved masks the seconds of each close of an epoch whose log lacks a position that was durable. Each close is masked
+// only once, so that an operator can lift the mask.
 func (g *group) maskIfDisproved(e *epoch.Epoch, durable epoch.Position) {
 	for e.IsDisprovedBy(durable) {
 		from, through := e.Disprove(durable, g.millis(g.now))
-		if from == 0 { // It was pending.
+		if from == 0 { // The epoch was pending, and has no first second.
 			from = g.lastBefore(e) + 1
 		}
 		from -= e.Late() // The lost entries may have been delayed readings.
@@ -52,7 +56,7 @@ func (g *group) maskIfDisproved(e *epoch.Epoch, durable epoch.Position) {
 	}
 }
 
-// lastBefore returns a second up to which an epoch has none.
+// lastBefore returns a second that is known to be before all of an epoch's.
 func (g *group) lastBefore(e *epoch.Epoch) reading.Second {
 	last := g.row.First - 1
 	for _, earlier := range g.row.Epochs {

@@ -17,11 +17,13 @@ import (
 // maxMasks bounds a group's row. Masks are kept for good, since they also hide bins of history.
 const maxMasks = 64
 
-// banWait is for how long after one ban the next may wait. A close takes a fraction of a second, unless its log is large or a thief stalls it.
+// banWait is for how long after one ban the next may be held back. A close takes a fraction of a second, unless its log is large
+// or a thief stalls it.
 const banWait = 8 * time.Second
 
-// BanWaits reports whether a station is needed to close an epoch of which another member has just been banned. It may have the only log that is left.
-// A thief gains nothing that it would not have had if the operator had typed more slowly.
+// BanWaits reports whether a ban must be postponed, since its station is needed to close an epoch of which another member has
+// just been banned. The station may have the only log that is left. A thief gains nothing that it would not have had if the
+// operator had typed more slowly.
 func (m *Manager) BanWaits(now node.Now, b *state.Batch, ban control.Ban) bool {
 	n, _ := state.LookUp(m.View.Nodes, &b.Nodes, ban.Node)
 	if ban.Undo || n.Role != view.Station || n.Banned || now.Mono > max(m.bannedAt, m.Registry.Started)+banWait {
@@ -62,6 +64,7 @@ func (m *Manager) Ban(now node.Now, b *state.Batch, ban control.Ban) *control.Fa
 	return nil
 }
 
+// disbelieveBanned drops from an epoch's row the evidence of its banned members.
 func (g *group) disbelieveBanned(e *epoch.Epoch) {
 	for seat, p := range e.Members {
 		if member := g.Registry.ByID[p.Station]; member != nil && member.Banned && e.Disbelieve(seat) {
@@ -76,11 +79,13 @@ func (m *Manager) Mask(b *state.Batch, mask control.Mask) *control.Failure {
 	if !exists && !mask.Stored && !m.View.City.HasShard(mask.Group) && m.Registry.ByID[mask.Group] == nil {
 		return control.ErrNotFound.WithDetail("there is no group %d", mask.Group)
 	}
-	if !exists { // The archive may have its readings, from before a snapshot or from an earlier cluster.
+	// The mask still needs a row. The archive may have that group's readings, from before a snapshot or from an earlier cluster.
+	if !exists {
 		g = withoutMembers(g, epoch.ID{Group: mask.Group, Number: 1}, m.View.Cluster.First)
 	}
 	masks := g.Masks.With(mask.Seconds, !mask.Undo)
-	if len(masks.Spans) > max(maxMasks, len(g.Masks.Spans)) { // A loss is masked even beyond the limit.
+	// The coordinators' own masks may have passed the limit, and such a row can still be changed if it does not grow.
+	if len(masks.Spans) > max(maxMasks, len(g.Masks.Spans)) {
 		return control.ErrConflict.WithDetail("group %d has %d masks, which is the most: lift some, or cover several with one", mask.Group, maxMasks)
 	}
 	if masks.Changes != g.Masks.Changes {

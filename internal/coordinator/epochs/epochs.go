@@ -11,6 +11,24 @@
 // Safety rests on package epoch, which says where an epoch may start and what a closed one holds, and on two rules here: a grant
 // comes only from committed rows, and an epoch is frozen at the newest ceilings (progress.go). All else is about time alone.
 // A group's decisions use only its own stations' reports, so none waits for most of the city.
+//
+// # Words
+//
+// Besides the words of docs/replication.md, this package uses these:
+//   - An epoch is pending until its first second is known. It is frozen while its ceilings are not raised, which can be undone.
+//     It is fenced once its members are asked to stop for good, and closed once its last second is settled. A close may instead
+//     resume it, with the stations' present processes.
+//   - A group's seats are the three stations that keep its frames, and its usual members those that have the seats when all is
+//     well. Its own station is its usual writer. A substitute has the seat of a usual member, and a guest is a member of an epoch
+//     that has no seat.
+//   - A station is heard while the process that holds its name is alive and has sent a status. It testifies when it reports its
+//     log of a fenced epoch, which is its evidence.
+//   - A station is benched, and gets no new seat, for a while after it has failed a pair.
+//   - A stamp is a log's durable position, which a writer sends the mergers with each frame. It disproves a close that took an
+//     older log.
+//   - A grant is the reply to a station's heartbeat that raises its epochs' ceilings.
+//   - An epoch's reach is the greatest age of a delayed reading that its writers may log.
+//   - The stations' time is the time on which the stations' clocks agree. A leap is a sudden step ahead of a clock.
 package epochs
 
 import (
@@ -43,28 +61,28 @@ type Manager struct {
 	seen     map[string]map[epoch.ID]wire.SeenSeal // by merger: how far the epochs that are being closed had got
 	mergers  map[city.StationID][]string           // by shard
 	watches  map[epoch.ID]*watch                   // of the epochs that are not closed
-	movedAt  map[city.StationID]time.Duration      // by group: when its seats last changed, while its frames are being copied
-	seatsDue map[city.StationID][]city.StationID   // by station, as of the last tick: see noteSeatsDue
+	movedAt  map[city.StationID]time.Duration      // by group: when its seats last changed, for as long as its frames are being copied
+	seatsDue map[city.StationID][]city.StationID   // by station: the groups that wait for it, as of the last tick (see noteSeatsDue)
 	records  records
 	moves
 	news map[city.StationID]bool // the groups that should not wait for the next tick
 
-	disproofs map[city.StationID][]epoch.Stamp // by group, until it is next decided
+	disproofs map[city.StationID][]epoch.Stamp // by group: the stamps that disprove a close, until the group is next decided
 	masks     []control.Mask                   // the masks that the disproofs have led to
 
-	machinesSeen []city.StationID // one station of each, when seatsDue was worked out
+	machinesSeen []city.StationID // one live station of each of up to three machines, when seatsDue was worked out
 
 	timeKnown   bool
 	timeOffset  int64 // the stations' time minus the leader's monotonic clock, in milliseconds
 	timeAt      time.Duration
-	mostLeapt   bool  // half of the live stations ignore a leap
+	mostLeapt   bool  // at least half of the live stations ignore a leap
 	noted       int64 // notedMillis, as of timeAt
 	aged        int64 // the time by which epochs are forgotten, in Unix milliseconds
 	lastTick    time.Duration
 	ticks       int
 	ceilingsDue time.Duration
 	bannedAt    time.Duration // when a ban last changed
-	seating     *seating      // of this tick, once it is needed
+	seating     *seating      // made once in each tick, when it is first needed
 }
 
 // NewManager returns the manager for a new term. The manager keeps the pointer to the committed progress, and so sees later commits.
@@ -124,17 +142,20 @@ func (m *Manager) tick(now node.Now, b *state.Batch) {
 	m.records.write(now, b)
 }
 
-// readTime notes the stations' time. It is not taken from the centre's clocks, since an epoch that is opened far ahead cannot be taken back.
+// readTime notes the stations' time, or that it is not known. The time is never taken from the centre's clocks, since an epoch
+// that is opened far ahead cannot be taken back.
 func (m *Manager) readTime(now node.Now) {
 	if m.timeAt != 0 && now.Mono-m.timeAt < nodes.TickInterval/10 {
 		return
 	}
 	millis, known := m.StationTime(now)
 	clocks := m.Registry.Clocks(now, slices.Collect(maps.Keys(m.Registry.ByID)))
-	if !known && now.Mono-m.Registry.Started > stalledAfter { // Most stations are down, and the centre's clocks contradict the rest.
+	// Most stations are down, and the centre's clocks contradict the rest. Three stations that agree will then do.
+	if !known && now.Mono-m.Registry.Started > stalledAfter {
 		millis, known = agreedTime(clocks)
 	}
-	// One station may share its machine with most of the centre. So it cannot bring in a new time against another station.
+	// One station may share its machine, and so its wrong clock, with most of the centre. So if other stations are heard, a new
+	// time needs two stations' clocks, unless one of the tests below confirms it.
 	if before := m.millis(now); known && (!m.timeKnown || !isNear(millis, before)) && countNear(clocks, millis) < min(2, len(clocks)) &&
 		!m.isInherited(now, millis, clocks) && !m.isCarried(now, millis) && !m.isAloneInReach(now, millis, clocks) && (m.timeKnown || !m.Registry.TwoKernelsSay(now, millis)) {
 		millis, known = before, m.timeKnown && countNear(clocks, before) > 0
@@ -148,10 +169,11 @@ func (m *Manager) readTime(now node.Now) {
 	m.mostLeapt = 2*leapt >= len(clocks)
 }
 
-// isInherited reports whether a new leader's time is the one by which the last set the ceilings, a moment before this term.
+// isInherited reports whether a time that a new leader is offered fits the ceilings that the last leader set just before this
+// term.
 //
-// No earlier clock may fit them as well, or this time could be ahead. And the station that says it must have run since:
-// a box without a clock battery starts at the time at which it stopped, however long ago that was.
+// No slower clock may fit them too, or this time could be ahead. And a station that shows this time must have been running since
+// then: a machine without a clock battery starts at the time at which it stopped, however long ago that was.
 func (m *Manager) isInherited(now node.Now, millis int64, clocks []int64) bool {
 	fits := func(clock int64) bool {
 		left := m.committed.Ceilings.Short.Millis() - (clock - (now.Mono - m.Registry.Started).Milliseconds())
@@ -181,7 +203,8 @@ func (m *Manager) isCarried(now node.Now, millis int64) bool {
 	return !m.timeKnown && len(carried) > 0 && countNear(carried, millis) == len(carried)
 }
 
-// isAloneInReach reports whether a new leader's time is the only one that is not before what the store shows to have passed.
+// isAloneInReach reports whether a time that a new leader is offered is the only possible one, since every clock that differs
+// shows a time which the store proves to be past.
 func (m *Manager) isAloneInReach(now node.Now, millis int64, clocks []int64) bool {
 	isPast := func(clock int64) bool { return clock < m.storedMillis(now)-maxSkewMS }
 	isRival := func(clock int64) bool { return !isNear(clock, millis) && !isPast(clock) }
@@ -211,7 +234,7 @@ func agreedTime(clocks []int64) (millis int64, agreed bool) {
 // millis returns the stations' time.
 func (m *Manager) millis(now node.Now) int64 { return now.Mono.Milliseconds() + m.timeOffset }
 
-// surelyMillis returns a time that has come unless both the stations' clocks and the leader's own are ahead.
+// surelyMillis returns the earlier of the stations' time and the leader's own. That time has come unless both are ahead.
 func (m *Manager) surelyMillis(now node.Now) int64 { return min(m.millis(now), now.Wall) }
 
 // A group is one group's row while it is being decided.
@@ -221,10 +244,10 @@ type group struct {
 	b   *state.Batch
 
 	id      city.StationID
-	row     view.Group // with epochs of its own, and their newest records
+	row     view.Group // a copy whose epochs may be changed, and have their newest records
 	replies []epoch.Reply
 	changed bool             // the row must be written
-	usual   []city.StationID // if set, the wanted seats, which become the usual ones when they are taken
+	usual   []city.StationID // if set, the stations that become the group's usual members once they have taken its seats
 }
 
 // openGroup returns a group as it will be once b is committed.
@@ -275,7 +298,7 @@ func (g *group) unclosed(yield func(*epoch.Epoch) bool) {
 
 func (g *group) newest() *epoch.Epoch { return &g.row.Epochs[len(g.row.Epochs)-1] }
 
-// add appends an epoch, which is pending if first is 0.
+// add appends an epoch to the group's row. If first is 0, the epoch is pending until a hand-over gives it a first second.
 func (g *group) add(members []epoch.Process, first reading.Second) {
 	g.row.Epochs = append(g.row.Epochs, epoch.Epoch{
 		ID: epoch.ID{Group: g.id, Number: g.newest().Number + 1}, Members: members, Together: g.seatsTogether(members), First: first,

@@ -10,22 +10,27 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// This file moves a running group to other processes: after a restart, for a drain, to a substitute and back, and to bring the lead home.
+// This file moves a running group to other processes: after a restart, for a drain, to a substitute and back, and to make its
+// usual writer the writer again.
 
 // copyingWait is how long a move that is not urgent waits for a member that stays to have all of the group's frames.
 const copyingWait = time.Minute
 
-// Each epoch stays in the row for the retention. So a station that has had over manyProcesses there gets no epoch for another until that has run for provenAfter.
+// Each epoch stays in the group's row for the retention, so a station in a crash loop could make the row grow without bound. Once
+// the row names over manyProcesses of a station's processes, a further one causes no hand-over until it has run for provenAfter.
 const manyProcesses, provenAfter = 64, 45 * time.Second
 
-// handOver commits the next epoch as pending, if the open one does not have the processes that it should.
+// handOver starts a hand-over if the running epoch does not have the processes or the settings that it should. It asks that epoch
+// to end, and adds the next as pending.
 func (g *group) handOver() {
 	e := g.newest()
 	if e.Closed || e.Frozen || e.First == 0 {
 		return
 	}
 	if previous := &g.row.Epochs[max(0, len(g.row.Epochs)-2)]; previous != e && !previous.Closed && !previous.Fenced && previous.Resumed == nil {
-		return // One at a time. But waiting for one that was resumed would keep a restarted member unhealthy for two graces.
+		// There is one hand-over at a time. But an epoch that was resumed is not waited for, since that would keep a restarted
+		// member unhealthy for two graces.
+		return
 	}
 	if w := g.watch(e.ID); max(w.mark, w.sealed) < e.First || w.stalledFor > stalledAfter/2 {
 		return
@@ -48,6 +53,7 @@ func (g *group) handOver() {
 	}
 }
 
+// reasonToHandOver returns why an epoch should be handed over to the given members, for the log, or "" if it should go on.
 func (g *group) reasonToHandOver(e *epoch.Epoch, members []epoch.Process) string {
 	for _, p := range members {
 		switch {
@@ -117,9 +123,10 @@ func (g *group) writer(e *epoch.Epoch) (id city.StationID, known bool) {
 }
 
 // choose returns the stations that should have the group's seats, and the processes of its next epoch: writer, backup and spare.
-// There are no processes if no two run that may form a pair.
+// members is nil if no two stations run that may form a pair.
 //
-// For a station that is away, a guest is named if any other may join. It has no seat, and so does not copy the group's older frames.
+// In place of a seated station that is away, the epoch gets a guest, if any other station may join. A guest has no seat, and so
+// does not copy the group's older frames.
 func (g *group) choose() (seats []city.StationID, members []epoch.Process) {
 	seats = g.wantedSeats()
 	earlier := stationsOf(g.newest().Members)
@@ -130,7 +137,7 @@ func (g *group) choose() (seats []city.StationID, members []epoch.Process) {
 		present = s.available.Fill(s.addApart(present, earlier, g.steady))
 		present = s.anyone.Fill(s.addApart(present, earlier, stays))
 	}
-	for _, id := range addWhile(nil, present, g.isHeard) { // The seating is of the last tick.
+	for _, id := range addWhile(nil, present, g.isHeard) { // The seating dates from the last tick, and may name a station that is no longer heard.
 		members = append(members, g.processOf(id))
 	}
 	if !g.hasPair(stationsOf(members), seats) {
@@ -187,8 +194,8 @@ func (g *group) lacksArrivals(id city.StationID) bool {
 	return len(g.View.City.Schedule.Later()) > 0 && (r == nil || r.Copying || !slices.Contains(g.row.Members, id))
 }
 
-// mayMove reports whether a station that could stay may give up its seat now. Mergers fetch frames
-// from the stations with seats, so a remaining member should have all the frames.
+// mayMove reports whether a station that is not dead may give up its seat now. Mergers fetch frames from the stations with seats,
+// so one of those that stay should have all the frames. That is waited for only until the epoch has run for copyingWait.
 func (g *group) mayMove(seats []city.StationID, leaving city.StationID) bool {
 	e := g.newest()
 	if e.Closed || e.Frozen {
@@ -199,10 +206,10 @@ func (g *group) mayMove(seats []city.StationID, leaving city.StationID) bool {
 		return id != leaving && r != nil && !r.Copying && slices.Contains(e.Members, g.processOf(id))
 	}
 	waited := reading.SecondOf(g.millis(g.now)-copyingWait.Milliseconds()) > e.First
-	return slices.ContainsFunc(seats, hasFrames) || waited && len(seats) == len(g.row.Members) // Then only one seat moves at a time.
+	return slices.ContainsFunc(seats, hasFrames) || waited && len(seats) == len(g.row.Members) // After the wait, only one seat moves at a time.
 }
 
-// countGuests keeps one station from being every group's guest.
+// countGuests counts an epoch's guests as if they had seats, so that one station does not become every group's guest.
 func (g *group) countGuests(members []epoch.Process) {
 	for _, p := range members {
 		if !slices.Contains(g.row.Members, p.Station) {

@@ -12,7 +12,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// noteLost sets a fenced epoch's Lost. History and the archive wait for every other epoch, and stations keep their frames meanwhile.
+// noteLost sets a fenced epoch's Lost if waiting will not close it: it was given up, or every station that could testify has, and
+// the evidence is not enough. History and the archive wait for every other epoch in doubt, and stations keep their frames
+// meanwhile.
 func (g *group) noteLost(e *epoch.Epoch, wait epoch.Wait) {
 	mayTestify := func(p epoch.Process) bool {
 		member := g.Registry.ByID[p.Station]
@@ -23,7 +25,8 @@ func (g *group) noteLost(e *epoch.Epoch, wait epoch.Wait) {
 	e.Lost, g.changed = lost, g.changed || lost != e.Lost
 }
 
-// narrowDoubt notes how far back each fenced epoch's doubt reaches, and gives up the epochs whose members an operator has abandoned.
+// narrowDoubt records, for each fenced epoch, how old the readings in its doubtful seconds can be, so that older seconds' answers
+// can be complete. It takes a forgotten station's disk as abandoned, and gives up the epochs that can then never be closed.
 func (g *group) narrowDoubt() {
 	// The delayed readings of an epoch of 0.9.0 count as if they had arrived in later epochs, so its doubt cannot be narrowed.
 	afterUpgrade := g.row.Inherited != nil || slices.ContainsFunc(g.row.Epochs, func(e epoch.Epoch) bool { return e.Version == 0 && e.Members != nil })
@@ -68,7 +71,7 @@ func (m *Manager) AbandonDisks(now node.Now, b *state.Batch, name string) *contr
 	return nil
 }
 
-// extendReach lets the running epochs log readings as old as their writers get.
+// extendReach raises the running epochs' reach to the ages that their writers have asked to log.
 func (g *group) extendReach() {
 	for e := range g.unclosed {
 		g.changed = e.Extend(g.replies, reading.SecondOf(g.millis(g.now))) || g.changed

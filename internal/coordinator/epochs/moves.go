@@ -15,10 +15,12 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// This file takes a shard through the steps of a move, which package ownership lists.
+// This file takes a shard through the steps of a move, which package ownership lists. A move is announced, becomes due once the
+// nodes have heard of it, is released when an epoch of the old home begins without the shard, and is settled when an epoch of the
+// new home begins with it.
 //
-// A commit may be written only in part, and groups' rows come before those of homes. So a home's row may rest on the
-// groups' rows of the same commit, but an epoch's shards follow only from homes that are committed.
+// A commit may be written only in part, and groups' rows come before those of homes. So a home's row may rest on the groups' rows
+// of the same commit, but an epoch's shards follow only from homes that are committed.
 
 const (
 	// A move waits at least leastNotice for the mergers to subscribe to the new home, and at most mostNotice for a node whose view is behind.
@@ -33,7 +35,7 @@ type moves struct {
 	changing map[city.GroupID][]city.ShardID // by group: the moving shards that it gives or takes
 	given    map[city.GroupID][]city.ShardID // by group: the shards that remembered moves have given it
 	named    map[city.GroupID]bool           // the groups that any remembered move names
-	seenAt   map[int64]time.Duration         // by revision: when this term first saw its moves wait
+	seenAt   map[int64]time.Duration         // by the revision that announced some moves: when this term first saw them wait
 }
 
 func (m *Manager) followHomes(u *view.Update) {
@@ -80,7 +82,8 @@ func (g *group) unrecorded() (s reading.Second) {
 	return s
 }
 
-// shardsOf leaves out the id of a spare station's group, which is no shard's.
+// shardsOf returns an epoch's shards. The group of a station that the city file lacks has none, although Homes would give the
+// group's id as one.
 func (m *Manager) shardsOf(e *epoch.Epoch) []city.ShardID {
 	if e.Shards == nil && !m.View.City.HasShard(e.Group) {
 		return nil
@@ -158,7 +161,8 @@ func (m *Manager) revisionSeen(now node.Now) int64 {
 	return seen
 }
 
-// mayBegin reports whether a move could now be finished without the coordinators, and without a second that has no home.
+// mayBegin reports whether an announced move can become due. The nodes must have had time to hear of it, and both groups must be
+// saving. The move can then be finished without the coordinators, and without a second that has no home.
 func (m *Manager) mayBegin(now node.Now, b *state.Batch, move ownership.Move, seen int64) bool {
 	if _, waits := m.seenAt[move.Announced]; !waits {
 		m.seenAt[move.Announced] = now.Mono
@@ -179,7 +183,7 @@ func (g *group) isSaving() bool {
 	return !e.Closed && !e.Frozen && e.First != 0 && g.watch(e.ID).mark >= e.First && g.watch(e.ID).stalledFor <= stalledAfter/2 && g.census(e).pairRuns
 }
 
-// forgetMoves drops the moves of whose seconds no node asks.
+// forgetMoves drops the settled moves that are older than any second that a node may ask about.
 func (m *Manager) forgetMoves(b *state.Batch) {
 	oldest := m.oldestAsked()
 	for shard, home := range m.View.Homes {

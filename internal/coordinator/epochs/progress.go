@@ -22,10 +22,12 @@ const (
 	recordPeriod  = epoch.RecordPeriod*time.Second - 100*time.Millisecond
 	// A running epoch's stored record can be this old: a period until it is reported, and another until it is written.
 	storedRecordLagMS = 2*epoch.RecordPeriod*1000 + 3000
-	// groupsPerShard is how many groups' records share a row of the store.
+	// groupsPerShard is how many groups' records share a row of the store. In this file a shard is such a row, and not a set of
+	// cells.
 	groupsPerShard = 256
 )
 
+// raiseCeilings adds new ceilings for the whole cluster to b, once in a ceilingPeriod. They never fall.
 func (m *Manager) raiseCeilings(now node.Now, b *state.Batch) {
 	if now.Mono < m.ceilingsDue {
 		return
@@ -36,7 +38,8 @@ func (m *Manager) raiseCeilings(now node.Now, b *state.Batch) {
 	b.Progress.Ceilings = higher(m.committed.Ceilings, epoch.Ceilings{Short: short, Long: max(short, long)})
 }
 
-// LastRan returns about when the cluster last ran before this term, or 0 if nothing tells. It reports false while Raft's logs have yet to.
+// LastRan returns about when the cluster last ran before this term, or 0 if nothing tells. After an upgrade from Raft logs, it
+// reports false until those have told when they stopped.
 func (m *Manager) LastRan() (reading.Second, bool) {
 	if stop, known := m.Upgrade.Stop(); stop != 0 || !known {
 		return stop, known
@@ -47,8 +50,8 @@ func (m *Manager) LastRan() (reading.Second, bool) {
 // maxUnseenOutageMS is how far behind the centre's clocks a time may be, and still pass for the present.
 const maxUnseenOutageMS = 60_000
 
-// ReachedMillis returns a time that has surely come, for a leader that hears no station, or 0 while they may yet be heard.
-// It lacks the time without a leader, and is recent if the centre's clocks say that this was short.
+// ReachedMillis returns a time that has surely come, for a leader that hears no station. It returns 0 while the stations may yet
+// be heard. The time leaves out any period without a leader, and recent says that by the centre's clocks this period was short.
 func (m *Manager) ReachedMillis(now node.Now) (millis int64, recent bool) {
 	if m.inherited.Short == 0 || now.Mono-m.Registry.Started <= limits.NodeTimeout {
 		return 0, false
@@ -62,7 +65,7 @@ func (m *Manager) storedMillis(now node.Now) int64 {
 	return m.inherited.Short.Millis() - epoch.ShortCeilingMS + (now.Mono - m.Registry.Started).Milliseconds()
 }
 
-// ceilings returns the cluster's, as they will be once b is committed.
+// ceilings returns the cluster's ceilings, as they will be once b is committed.
 func (m *Manager) ceilings(b *state.Batch) epoch.Ceilings {
 	return higher(m.committed.Ceilings, b.Progress.Ceilings)
 }
@@ -71,9 +74,11 @@ func higher(a, b epoch.Ceilings) epoch.Ceilings {
 	return epoch.Ceilings{Short: max(a.Short, b.Short), Long: max(a.Long, b.Long)}
 }
 
-// Grant returns the committed ceilings for the epochs that a station has reported on, and the stations' time. It is nil until that is known.
+// Grant returns the reply to a station's heartbeat: the committed ceilings, for those of its epochs that are not frozen, and the
+// stations' time. It returns nil until that time is known.
 //
-// It needs no proof that this coordinator still leads. A later leader freezes an epoch at ceilings that are at least these.
+// A grant needs no proof that this coordinator still leads. Its ceilings are committed, so a later leader freezes an epoch at
+// ceilings that are at least as high.
 func (m *Manager) Grant(now node.Now, id city.StationID) *wire.Grant {
 	s := m.stations[id]
 	if s == nil || !m.timeKnown {
@@ -114,9 +119,11 @@ func (m *Manager) committedEpoch(id epoch.ID) *epoch.Epoch {
 
 // records are the newest records of the epochs that are not closed. A closed epoch's is in its row.
 type records struct {
-	of      map[epoch.ID]epoch.Link
-	zero    map[city.StationID]int64 // by group: when the leader's monotonic clock began, in Unix milliseconds, at the earliest
-	changed map[int]bool             // by shard
+	of map[epoch.ID]epoch.Link
+	// zero is, by group, the earliest time in Unix milliseconds at which the leader's monotonic clock can have begun, as the
+	// group's record shows. See millis.
+	zero    map[city.StationID]int64
+	changed map[int]bool // the rows of the store that have to be written
 	due     time.Duration
 }
 
@@ -136,13 +143,14 @@ func loadRecords(now node.Now, committed *state.Progress) records {
 	return r
 }
 
-// noteRecord takes an epoch's record, unless the epoch is closed.
+// noteRecord keeps an epoch's newest record, to be written with the others. For a closed epoch it drops the record, which is now
+// in the row.
 func (g *group) noteRecord(e *epoch.Epoch) {
 	if r := &g.records; e.Closed {
 		g.release(e.ID)
 	} else if e.Record.Second > r.of[e.ID].Second {
 		r.of[e.ID], r.changed[shardOf(e.ID)] = e.Record, true
-		// With a long grace, the second itself is long past.
+		// The record was sealed a grace after its second, which matters if the grace is long.
 		r.zero[e.Group] = (e.Record.Second + reading.Second(e.GracesMS[0]/1000)).Millis() - g.now.Mono.Milliseconds()
 		g.watch(e.ID).recorded = true
 	}
@@ -157,7 +165,8 @@ func (m *Manager) release(id epoch.ID) {
 	}
 }
 
-// millis returns the time of a group's record, plus the time since it was made. No wall clock is involved.
+// millis returns a time that a group's clocks have reached: that of its record, plus the time since the record was made. No wall
+// clock is involved, so it holds even if those have been set back.
 func (r *records) millis(now node.Now, group city.StationID) int64 {
 	return now.Mono.Milliseconds() + r.zero[group]
 }

@@ -17,14 +17,15 @@ const (
 	// An epoch is fenced when it has made no progress for stalledAfter, while one of its stations
 	// was heard. That is long enough for the other stations to find a new leader.
 	stalledAfter = limits.CoordinatorTimeout + 300*time.Millisecond
-	// lastPairAfter applies instead if one member has been replaced and just one member is heard.
-	// The heard member is in any pair that is left, so it would report progress.
+	// lastPairAfter applies instead if one member's process has been replaced, and just one member is heard. The heard member is
+	// in any pair that is left, so it would report progress.
 	lastPairAfter = stalledAfter / 2
 	// slowAfter applies instead while two members are heard, since they may only be slow.
 	slowAfter = 8 * time.Second
 	// A writer that has not ended its epoch this long after it was asked to does not hear the coordinators, or does not obey them.
 	endingWithin = 30 * time.Second
-	// An epoch that is this far behind, as after a leap of the clocks, is not left to make a frame of each second that it has missed.
+	// An epoch whose seals are this far behind the clocks, as after a leap, is fenced. It would otherwise make a frame of each
+	// second that it has missed.
 	maxBehind = epoch.MaxBehindMS * time.Millisecond
 	// An epoch is opened noticeMS before it starts, which lets its members hear of it, and no
 	// sooner: until then, a member that returns can bring the start nearer.
@@ -38,16 +39,18 @@ type watch struct {
 	since time.Duration // when this leader first looked for the members' reports
 
 	sealed, mark reading.Second // the highest that members have reported
-	term         uint32         // the last whose writer and backup are both known
+	term         uint32         // the newest term whose writer and backup are both known
 	stalledFor   time.Duration
 	endingFor    time.Duration
 	evidenceAt   time.Duration // when the first evidence came, or 0
 	wait         epoch.Wait    // why it is not closed, once it is fenced
 
-	mergersDue    bool  // a merger may be about to report what it has seen
-	recorded      bool  // its record has risen, so the leader's monotonic clock bounds its time
-	clocksReached int64 // a time that mergers' seals or the ceilings show, if it was ahead of the stations' time
-	notesAhead    bool  // The stations' notes have shown such a time.
+	mergersDue bool // a merger may be about to report what it has seen
+	recorded   bool // its record has risen, so the leader's monotonic clock bounds its time
+	// clocksReached is a time that the clocks have shown, by mergers' seals or by the ceilings, and that was ahead of the
+	// stations' time. It is 0 unless the clocks have been set back.
+	clocksReached int64
+	notesAhead    bool // the stations' notes have also shown a time that is ahead of the stations' time
 }
 
 func (m *Manager) watch(id epoch.ID) *watch {
@@ -102,6 +105,8 @@ func (g *group) stopStalled(elapsed time.Duration) {
 	}
 }
 
+// judge decides whether an epoch that is not fenced should be fenced, frozen, or thawed again. previous is the unclosed epoch
+// before it, or nil.
 func (g *group) judge(e, previous *epoch.Epoch, elapsed time.Duration) {
 	c, w := g.census(e), g.watch(e.ID)
 	progressed := g.noteProgress(e, w)
@@ -139,7 +144,7 @@ func (g *group) judge(e, previous *epoch.Epoch, elapsed time.Duration) {
 	case e.End != 0 && c.heard == 0 && g.isLeftBehind(e):
 		g.fence(e, "its members were lost before it was closed")
 	case e.End != 0:
-	case e.First == 0 && previous != nil && previous.Frozen && previous.End == 0: // or its ceiling would keep the group from ever going on
+	case e.First == 0 && previous != nil && previous.Frozen && previous.End == 0: // A pending epoch is frozen with the one before, or its rising ceiling would keep the group from ever going on.
 		g.freeze(e)
 	case !e.Frozen && c.heard == 0 && g.now.Mono-g.Registry.Started > stalledAfter:
 		g.freeze(e)
@@ -153,7 +158,8 @@ func (g *group) isLeftBehind(e *epoch.Epoch) bool {
 	return g.newest() != e && g.newest().First != 0 && !slices.ContainsFunc(e.Members, func(p epoch.Process) bool { return g.health(p.Station) != plan.Dead })
 }
 
-// isFarBehind goes by a writer and its backup alone, since what any other member has sealed may be from long ago.
+// isFarBehind reports whether an epoch's seals are more than maxBehind overdue. It goes by a writer and its backup alone, since
+// what any other member has sealed may be from long ago.
 func (g *group) isFarBehind(e *epoch.Epoch) bool {
 	_, pair := g.pairOf(e)
 	return len(pair) == epoch.Copies && g.surelyMillis(g.now)-e.SealTime(max(pair[0].Sealed, pair[1].Sealed, e.First)) > maxBehind.Milliseconds()
@@ -175,7 +181,7 @@ func (g *group) pairOf(e *epoch.Epoch) (term uint32, pair []*epoch.Reply) {
 // noteProgress reports whether a member has got further than any had before.
 func (g *group) noteProgress(e *epoch.Epoch, w *watch) (progressed bool) {
 	g.noteSwitches(e, w)
-	limit := reading.SecondOf(g.millis(g.now) + limits.MaxReadingAheadMS + epoch.MaxLeadMS) // or one false report would hide all later ones
+	limit := reading.SecondOf(g.millis(g.now) + limits.MaxReadingAheadMS + epoch.MaxLeadMS) // Reports are capped, or one false report would hide all later progress.
 	for r := range g.fromMembers(e) {
 		if sealed, mark := min(r.Sealed, limit), min(r.Mark, limit); sealed > w.sealed || mark > w.mark {
 			w.sealed, w.mark, progressed = max(w.sealed, sealed), max(w.mark, mark), true
@@ -195,6 +201,8 @@ func (g *group) fromMembers(e *epoch.Epoch) func(func(*epoch.Reply) bool) {
 	}
 }
 
+// freeze stops an epoch's grants. The row gets the cluster's newest ceilings, which are at least as high as any that the epoch
+// was granted.
 func (g *group) freeze(e *epoch.Epoch) {
 	if !e.Frozen {
 		e.Frozen, e.Ceilings, g.changed = true, higher(e.Ceilings, g.ceilings(g.b)), true
@@ -240,7 +248,8 @@ func (g *group) closeFenced() {
 	g.narrowDoubt()
 }
 
-// noteResumed forgets what was said to an epoch's fence.
+// noteResumed is called when a close has resumed an epoch. It forgets all that was reported about the fence, which must not count
+// if the epoch is fenced again.
 func (g *group) noteResumed(e *epoch.Epoch) {
 	g.Log.Info("resumed an epoch", "group", g.id, "epoch", e.Number, "sealed", e.Resumed.Sealed.Second, "end", e.End)
 	delete(g.watches, e.ID)
@@ -250,8 +259,9 @@ func (g *group) noteResumed(e *epoch.Epoch) {
 	g.noteRecord(e)
 }
 
-// givenUp returns a reply for each of an epoch's stations that an operator has forgotten or banned. That says that its disk is lost, and no more:
-// it is what an empty station on another machine would reply.
+// givenUp makes up a reply for each of an epoch's stations that an operator has forgotten or banned. The reply says that the
+// station's disk is lost, and no more: it is what an empty station on another machine would say. It does not show that the member
+// has stopped.
 func (g *group) givenUp(e *epoch.Epoch) (replies []epoch.Reply) {
 	for _, p := range e.Members {
 		if member := g.Registry.ByID[p.Station]; member == nil || member.Banned {
@@ -261,14 +271,15 @@ func (g *group) givenUp(e *epoch.Epoch) (replies []epoch.Reply) {
 	return replies
 }
 
-// excuse tells the stations that have given evidence when a close is not about to end, so that they stop waiting for it,
-// and copy what is left of the epoch.
+// excuse is for a close that is not about to end, as when it waits for a station that is away. It notes in the row that the
+// stations which have testified need not wait for the close to be healthy, and asks them to copy the newest log that is left. It
+// takes that back once the close can go on.
 func (g *group) excuse(e *epoch.Epoch, wait epoch.Wait, mergers []string) {
 	isAway := func(name string) bool { return !g.Registry.ByName[name].Alive(g.now) }
 	var excused []uint64
 	switch {
 	case e.Closed || wait == epoch.ForCopy && g.canCopy(e):
-		e.Newest = epoch.Holder{} // It is set only beside Excused.
+		e.Newest = epoch.Holder{} // Newest is set only while some station is excused.
 	case wait == epoch.ForMergers && !slices.ContainsFunc(mergers, isAway), g.testified(e) == 0, g.now.Mono-g.watch(e.ID).evidenceAt < mergersWait:
 		return
 	default:
@@ -336,8 +347,9 @@ func (g *group) openNext() {
 	}
 }
 
-// membersMillis returns how far the members' clocks may have got, if the stations' have gone back since the record.
-// Whole evidence has all marks, so the stations' time will then do. Otherwise a step back would be waited out twice.
+// membersMillis returns how far the members' clocks may have got. That is the stations' time, or the time by the group's record
+// if the clocks have since been set back. With whole evidence all marks are known, so the stations' time will do, and a step back
+// is not waited out twice.
 func (g *group) membersMillis() int64 {
 	for e := range g.unclosed {
 		if e.End == 0 && g.watch(e.ID).wait != epoch.ForCopy {
@@ -347,8 +359,9 @@ func (g *group) membersMillis() int64 {
 	return g.millis(g.now)
 }
 
-// pastHiddenMarks returns a second after any mark that a bad disk may have lost, or 0 if the clocks can be trusted to bound those.
-// Now is as for epoch.Open.
+// pastHiddenMarks returns a second after any mark that a bad disk of a fenced epoch may have lost. The next epoch must not open
+// sooner, or two epochs could share a second. epoch.Open bounds such a mark by the clocks, so the result is 0 unless they may
+// have been set back. now is as for epoch.Open.
 func (g *group) pastHiddenMarks(e *epoch.Epoch, now int64) (past reading.Second) {
 	if e.End != 0 {
 		return 0
@@ -360,7 +373,7 @@ func (g *group) pastHiddenMarks(e *epoch.Epoch, now int64) (past reading.Second)
 	if w.wait == epoch.ForCopy || w.wait == epoch.ForMergers { // The evidence is whole.
 		return past
 	}
-	if !w.recorded { // They may have gone back before this term.
+	if !w.recorded { // This term has seen no record rise, so the clocks may have been set back before it began.
 		past = max(past, min(e.Ceilings.Short, g.inherited.Short)+1)
 		g.noteReached(w, g.inherited.Short.Millis()-epoch.ShortCeilingMS+epoch.CeilingPeriodMS)
 		w.notesAhead = w.notesAhead || g.isAhead(g.noted)
@@ -375,7 +388,8 @@ func (g *group) pastHiddenMarks(e *epoch.Epoch, now int64) (past reading.Second)
 	return past
 }
 
-// lowerCeilings records that the fenced epochs cannot reach a second. The member that has shown this may be lost too before that is near.
+// lowerCeilings writes into the fenced epochs' rows that they cannot have reached the second past. A member's evidence has just
+// shown that, and the member may be lost too before the next epoch can open there.
 func (g *group) lowerCeilings(past reading.Second) {
 	for e := range g.row.Closing {
 		if long := max(e.Ceilings.Short, past-1); e.End == 0 && long < e.Ceilings.Long && !g.watch(e.ID).mergersDue {

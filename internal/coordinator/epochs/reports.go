@@ -20,12 +20,14 @@ type station struct {
 	epoch.Status
 	bench bench
 
-	testifiedAt map[epoch.ID]time.Duration // when this process first gave evidence
-	since       time.Duration              // when it was first heard in this term
-	newestNote  reading.Second             // that any of the station's processes has reported in this term
+	testifiedAt map[epoch.ID]time.Duration // by epoch: when this process first gave evidence on it
+	since       time.Duration              // when this process was first heard in this term
+	newestNote  reading.Second             // the newest note that any of the station's processes has reported in this term
 
 	revision int64 // of its view
-	unaware  bool  // It has been given up, and its view has not moved since. A station that can send but not receive would otherwise be tried again and again.
+	// unaware says that the station has lost a seat as dead, and that its view has not changed since. It then gets no seat. A
+	// station that can send but not receive would otherwise be tried again and again.
+	unaware bool
 }
 
 // RecordStation takes the status in a heartbeat from the process that holds a station's name.
@@ -41,7 +43,7 @@ func (m *Manager) RecordStation(now node.Now, id city.StationID, run uint64, rev
 	}
 	switch {
 	case s.Process == status.Process:
-	case s.Process.Run == run: // A process stays where it is. A stolen one could otherwise cause one hand-over after another.
+	case s.Process.Run == run: // A process cannot change its machine or its folder. A stolen station that claimed to could cause one hand-over after another.
 		return
 	default:
 		s.testifiedAt, s.since = nil, now.Mono
@@ -65,7 +67,7 @@ func (m *Manager) RecordStation(now node.Now, id city.StationID, run uint64, rev
 				next.testifiedAt = map[epoch.ID]time.Duration{}
 			}
 			next.testifiedAt[r.ID] = cmp.Or(s.testifiedAt[r.ID], now.Mono)
-			if fateIn(&r) != fateIn(s.report(r.ID)) { // The member may have run until now.
+			if fateIn(&r) != fateIn(s.report(r.ID)) { // The member's process may have run until now, so the evidence counts as new.
 				next.testifiedAt[r.ID] = now.Mono
 			}
 		}
@@ -92,7 +94,7 @@ func (s *station) report(id epoch.ID) *epoch.Report {
 	return nil
 }
 
-// fateIn returns what a report, which may be nil, says of the member.
+// fateIn returns what a report, which may be nil, says has become of the member's process.
 func fateIn(r *epoch.Report) machine.Fate {
 	if r == nil || r.Evidence == nil {
 		return machine.MayRun
@@ -120,7 +122,7 @@ func (m *Manager) appendReplies(replies []epoch.Reply, now node.Now, e *epoch.Ep
 	return replies
 }
 
-// RecordMerger takes the seals in a merger's heartbeat.
+// RecordMerger takes from a merger's heartbeat how far it has seen each epoch get that is being closed.
 func (m *Manager) RecordMerger(name string, seals []wire.SeenSeal) {
 	seen := make(map[epoch.ID]wire.SeenSeal, len(seals))
 	for _, s := range seals {
@@ -177,7 +179,7 @@ func (g *group) mergersOf(e *epoch.Epoch) (names []string) {
 	return names
 }
 
-// noteReached takes a time that the clocks are known to have shown.
+// noteReached takes a time that the clocks are known to have shown, and keeps it if it is ahead of the stations' time.
 func (g *group) noteReached(w *watch, millis int64) {
 	if g.isAhead(millis) {
 		w.clocksReached = max(w.clocksReached, millis)
@@ -188,9 +190,9 @@ func (g *group) isAhead(millis int64) bool {
 	return millis > g.millis(g.now) && !clustertime.Agree(millis, g.millis(g.now))
 }
 
-// notedMillis returns a time that the clocks have shown by the notes of half the stations, since fewer may be stolen or have had wrong clocks.
-// It counts those that this term has heard, so it can fall as more return.
-// Groups write notes when they go on without the coordinators, which is when the store does not know how far they got.
+// notedMillis returns a time that the clocks have shown, going by the notes of half the stations, since fewer may be stolen or
+// have had wrong clocks. It counts the stations that this term has heard, so it can fall as more return. Groups write notes when
+// they go on without the coordinators, which is just when the store does not know how far they got.
 func (m *Manager) notedMillis() int64 {
 	var notes []reading.Second
 	for id, s := range m.stations {

@@ -27,7 +27,8 @@ func (m *Manager) CanSeat(now node.Now) bool {
 	return m.timeKnown && len(m.seatingAt(now).available.Fill(nil)) == city.GroupSize
 }
 
-// AddGroup adds a group without shards to b. The id must be new, or that of a group without members. Placed is as in the row.
+// AddGroup adds a group without shards to b, if three stations are available. The id must be new, or that of a group without
+// members. placed says that the planner has chosen the group's usual members (view.Group.Placed).
 func (m *Manager) AddGroup(now node.Now, b *state.Batch, id city.GroupID, writer city.StationID, placed bool) {
 	var seats []city.StationID
 	if m.isAvailable(now, writer) {
@@ -48,7 +49,8 @@ func (m *Manager) AddGroup(now node.Now, b *state.Batch, id city.GroupID, writer
 	state.Put(&b.Groups, id, row)
 }
 
-// retire notes since when the group has been idle, retires it when nothing of it is needed, and takes its members once its epochs are over.
+// retire takes an idle group a step towards its end. It notes since when the group has been idle, marks it as retired once
+// nothing of it is needed, and removes its members once its epochs are over.
 func (g *group) retire() {
 	if g.row.Retired {
 		g.dismissMembers()
@@ -65,11 +67,12 @@ func (g *group) retire() {
 	}
 }
 
+// isIdle reports whether the group has no shard and no loan, and is not about to get one.
 func (g *group) isIdle() bool {
 	if len(g.shardsOf(g.newest())) > 0 || len(g.changing[g.id]) > 0 || g.isSpare() {
 		return false
 	}
-	if _, report := g.Registry.GroupLeader(g.now, g.id); report != nil && len(report.Cells) > 0 { // A home's view may be stale.
+	if _, report := g.Registry.GroupLeader(g.now, g.id); report != nil && len(report.Cells) > 0 { // It still borrows slots, from a home whose view may be stale.
 		return false
 	}
 	for _, home := range g.b.Homes.Put {
@@ -92,7 +95,7 @@ func (g *group) isSpare() bool {
 	return !g.row.Placed && !g.View.City.HasStation(g.id) && g.Registry.ByID[g.id] != nil
 }
 
-// hasSavedNothing is true of a spare station's group to which nothing was ever lent.
+// hasSavedNothing reports whether the group belongs to a station that the city file lacks, and was never lent anything.
 func (g *group) hasSavedNothing() bool {
 	if g.View.City.HasShard(g.id) || g.row.Placed {
 		return false
@@ -105,7 +108,8 @@ func (g *group) hasSavedNothing() bool {
 	return true
 }
 
-// dismissMembers leaves a row from which a later group with the same id can go on.
+// dismissMembers removes a retired group's members and epochs, once all those have ended. It leaves a row from which a later
+// group with the same id can go on.
 func (g *group) dismissMembers() {
 	var end reading.Second
 	for _, e := range g.row.Epochs {
@@ -120,7 +124,8 @@ func (g *group) dismissMembers() {
 	g.row, g.changed = withoutMembers(g.row, epoch.ID{Group: g.id, Number: g.newest().Number + 1}, end), true
 }
 
-// withoutMembers returns what stays of a group that has nothing from a second on.
+// withoutMembers returns the row of a group that has no members, and no readings from the second end on. It keeps the group's
+// masks, and the number that its epochs have reached.
 func withoutMembers(row view.Group, last epoch.ID, end reading.Second) view.Group {
 	empty := epoch.Epoch{ID: last, Shards: []city.ShardID{}, First: end, Closed: true}
 	return view.Group{Retired: true, First: end, Epochs: []epoch.Epoch{empty}, Masks: row.Masks, Destinations: row.Destinations}

@@ -18,8 +18,8 @@ import (
 // forgetMargin is how many seconds beyond the retention an epoch is kept, for nodes whose clocks are behind.
 const forgetMargin = 60
 
-// age follows the clocks, but at most twice as fast as time passes. Clocks that leap ahead for a while must not take the rows
-// that saved readings depend on.
+// age advances the time by which epochs are forgotten. That follows the clocks, but at most twice as fast as time passes, so that
+// clocks which leap ahead for a while do not remove the rows that saved readings depend on.
 func (m *Manager) age(now node.Now, elapsed time.Duration) {
 	if sure := m.surelyMillis(now); m.aged == 0 {
 		m.aged = sure
@@ -108,7 +108,8 @@ func (m *Manager) ApplyView(u *view.Update) {
 	for _, name := range u.Nodes.Drop {
 		delete(m.seen, name)
 	}
-	// A close may have waited for that node. Its members must hear at once that they are no longer excused.
+	// A close may have waited for a node that is now forgotten or banned. Its members must hear at once that they are no longer
+	// excused.
 	if len(u.Nodes.Drop) > 0 || slices.ContainsFunc(slices.Collect(maps.Values(u.Nodes.Put)), func(n view.Node) bool { return n.Banned }) {
 		for id, g := range m.View.Groups {
 			if slices.ContainsFunc(g.Epochs, func(e epoch.Epoch) bool { return e.Excused != nil }) {

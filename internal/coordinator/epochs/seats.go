@@ -15,11 +15,12 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// This file decides which three stations have a group's seats. A new one must copy the group's frames, so a station that is away
-// keeps its seat until --replace-after, unless the group cannot go on without a substitute.
+// This file decides which three stations have a group's seats. A station that gets a seat must copy the group's frames. So a
+// station that is away keeps its seat until --replace-after, unless the group cannot go on without a substitute.
 //
-// Stations on one machine may have one disk. So one joins a group that has a member on its machine only if no other machine runs, and those two form no pair.
-// In a cluster of several machines, a group waits while just one of them runs.
+// Stations on one machine may have one disk. So a station joins a group that already has a member on its machine only if no other
+// machine runs, and those two then never form a pair. In a cluster of several machines, a group waits while just one of them
+// runs.
 
 // NewGroup returns the row of a group that has had no epoch, and has no readings before a second.
 func NewGroup(id city.StationID, seats []city.StationID, first reading.Second) view.Group {
@@ -32,8 +33,9 @@ func NewGroup(id city.StationID, seats []city.StationID, first reading.Second) v
 // A seating is the stations that can take new seats in one tick.
 type seating struct {
 	available *plan.Seating
-	anyone    *plan.Seating // even a station that is slow or failing is better than one that is away
-	moves     int           // in how many more groups seats may move that need not at once. Each starts a copy of the group's frames.
+	anyone    *plan.Seating // all stations that run, since even one that is slow or failing is better than one that is away
+	// moves is how many more groups may change seats where that is not urgent. Each change starts a copy of the group's frames.
+	moves int
 }
 
 func (m *Manager) seatingAt(now node.Now) *seating {
@@ -72,7 +74,8 @@ func (m *Manager) hasSeveralMachines() bool {
 	return len(m.oneOfEachMachine(func(*nodes.Member) bool { return true })) >= epoch.Copies
 }
 
-// copyCountsFor bounds the time for which a copy keeps others from starting, since it may wait for a station that is away.
+// copyCountsFor bounds the time for which one group's copy of frames keeps others from starting, since it may be waiting for a
+// station that is away.
 const copyCountsFor = 2 * time.Minute
 
 // countCopies returns in how many groups a station that has been given a seat is still copying the frames.
@@ -103,9 +106,10 @@ func addWhile(stations, from []city.StationID, test func(city.StationID) bool) [
 	return stations
 }
 
-// addApart is addWhile for the stations that may join the others.
+// addApart is like addWhile, but adds only stations whose machines allow them to join those in the list.
 func (s *seating) addApart(stations, from []city.StationID, test func(city.StationID) bool) []city.StationID {
-	for _, id := range slices.Concat(from, from) { // One that is passed over may join once another machine has.
+	// The list is tried twice, since a station that was passed over may join once one of another machine has.
+	for _, id := range slices.Concat(from, from) {
 		if s.anyone.Allows(id, stations) {
 			stations = addWhile(stations, []city.StationID{id}, test)
 		}
@@ -134,14 +138,16 @@ const maxSkewMS = 3000
 
 func isNear(a, b int64) bool { return max(a-b, b-a) <= maxSkewMS }
 
-// hasWrongClock counts a leap that the station ignores, since a restart would forget it, unless there are too few stations without one.
+// hasWrongClock reports whether a station's clock is too far from the stations' time. A leap that the station ignores counts too,
+// since a restart would forget that it is false, unless half the stations have one.
 func (m *Manager) hasWrongClock(id city.StationID) bool {
 	member := m.Registry.ByID[id]
 	return !isNear(member.ClockOffset, m.timeOffset) || member.Leap != 0 && !m.mostLeapt
 }
 
-// steady reports whether a station may be made a writer or a backup while another could be.
-// One wrong clock is put right by the other members'. Two would outvote the third.
+// steady reports whether a station is a good choice for a writer or a backup: it is heard, and not benched, troubled or draining.
+// A wrong clock rules it out only if another member's is wrong too. One wrong clock is put right by the other members', but two
+// would outvote the third.
 func (g *group) steady(id city.StationID) bool {
 	s, member := g.heard(g.now, id), g.Registry.ByID[id]
 	if s == nil || g.now.Mono < s.bench.until || member.Troubled() || member.Draining {
@@ -158,7 +164,9 @@ func (g *group) health(id city.StationID) plan.Health {
 	return plan.Dead
 }
 
-// wantedSeats returns the group's seats with the changes that are due.
+// wantedSeats returns the stations that should have the group's seats. It makes one kind of change at a time, the most urgent
+// first: it replaces dead stations, then a draining one, then gives seats back to usual members, and last spreads the seats over
+// machines and zones.
 func (g *group) wantedSeats() []city.StationID {
 	isDead := func(id city.StationID) bool { return g.health(id) == plan.Dead }
 	if slices.ContainsFunc(g.row.Members, isDead) && g.canWait() && g.seatingAt(g.now).moves <= 0 {
@@ -186,7 +194,8 @@ func (g *group) wantedSeats() []city.StationID {
 	return g.spread(seats)
 }
 
-// hasPair reports whether two of some stations may save for a group. Seats that have yet to be moved apart go on saving on their one machine.
+// hasPair reports whether two of some stations may save for a group. They must be on different machines, unless the cluster has
+// only one, or the group's seats are all on one and have yet to be moved apart.
 func (g *group) hasPair(stations, seats []city.StationID) bool {
 	return len(stations) >= epoch.Copies && (!g.Topology.OnOneMachine(stations) || g.Topology.OnOneMachine(seats) || !g.hasSeveralMachines())
 }
@@ -194,7 +203,8 @@ func (g *group) hasPair(stations, seats []city.StationID) bool {
 // Each group's spread over machines is checked once in spreadTicks ticks, since on a single machine every group would need it at every tick.
 const spreadTicks = 8
 
-// spread moves one seat away from a machine or zone that has another. The seats were given to the stations that were there at the time.
+// spread moves one seat away from a machine or a zone that has another of the group's seats, if a better station has become
+// available since the seats were given.
 func (g *group) spread(seats []city.StationID) []city.StationID {
 	isAway := func(id city.StationID) bool { return !g.isHeard(id) }
 	if (g.ticks+int(g.id))%spreadTicks != 0 || slices.ContainsFunc(seats, isAway) || !g.canWait() {
@@ -207,7 +217,7 @@ func (g *group) spread(seats []city.StationID) []city.StationID {
 		}
 		if better, ok := s.available.FurtherApart(seats, i); ok {
 			next := append(slices.Delete(slices.Clone(seats), i, i+1), better)
-			if slices.Contains(g.row.InitialMembers, id) { // It must not be given the seat back.
+			if slices.Contains(g.row.InitialMembers, id) { // The usual members change too, or goHome would give the seat back.
 				g.usual = slices.Clone(next)
 			}
 			return next
@@ -216,8 +226,9 @@ func (g *group) spread(seats []city.StationID) []city.StationID {
 	return seats
 }
 
-// noteSeatsDue lists the groups that wait for each station, to be on three machines again, until that epoch has ended.
-// The station is not healthy meanwhile, or the operator would stop the next machine with two of a group's members.
+// noteSeatsDue works out, for each station, the groups that need it in order to be on three machines again. A group counts until
+// its last epoch on fewer machines has ended. The station is not healthy meanwhile, or an operator would go on to stop the next
+// machine, which has two of that group's members.
 func (m *Manager) noteSeatsDue(now node.Now) {
 	due, others := map[city.StationID][]city.StationID{}, m.oneOfEachMachine(func(member *nodes.Member) bool { return member.Alive(now) })
 	for group, row := range m.View.Groups {
@@ -236,7 +247,8 @@ func (m *Manager) noteSeatsDue(now node.Now) {
 				due[id], told = append(due[id], group), told || member.Alive(now)
 			}
 		}
-		// Its usual member may be gone, or it may never have had one on that machine.
+		// If no usual member is waiting, a station of another machine must. The usual member may be gone, or the group may never
+		// have had one there.
 		if at := slices.IndexFunc(others, isNeeded); at >= 0 && !told {
 			due[others[at]] = append(due[others[at]], group)
 		}
@@ -244,7 +256,8 @@ func (m *Manager) noteSeatsDue(now node.Now) {
 	m.seatsDue, m.machinesSeen = due, others
 }
 
-// seatsDueTo does not wait for a tick if the station is the first to be heard of a second or third machine.
+// seatsDueTo returns how many groups wait for a station. If the station is the first to be heard of a second or third machine,
+// that is worked out at once, and not at the next tick.
 func (m *Manager) seatsDueTo(now node.Now, id city.StationID) int {
 	if len(m.machinesSeen) < city.GroupSize && !m.Topology.SharesMachine(id, m.machinesSeen) {
 		m.noteSeatsDue(now)
@@ -268,7 +281,8 @@ func (m *Manager) oneOfEachMachine(test func(*nodes.Member) bool) (stations []ci
 	return stations
 }
 
-// canWait reports whether the group runs, and two stations that may be trusted have its frames.
+// canWait reports whether replacing one of the group's stations is not urgent: the group runs, no member is banned, and two
+// members have all its frames.
 func (g *group) canWait() bool {
 	holders := 0
 	for _, id := range g.row.Members {
@@ -315,7 +329,7 @@ func (g *group) substitute(seats []city.StationID, unwanted func(city.StationID)
 	next = s.addApart(s.available.Fill(next), seats, g.isHeard)
 	next = s.addApart(next, seats, func(id city.StationID) bool { return g.health(id) != plan.Dead })
 	always := func(city.StationID) bool { return true }
-	return addWhile(s.addApart(s.anyone.Fill(next), seats, always), seats, always) // The last is for seats that already share a machine.
+	return addWhile(s.addApart(s.anyone.Fill(next), seats, always), seats, always) // The outer addWhile keeps seats that already share a machine.
 }
 
 // goHome gives substitutes' seats back to the group's own station, and to its other usual
@@ -336,7 +350,7 @@ func (g *group) goHome(seats []city.StationID) []city.StationID {
 		if id == g.own() && !slices.ContainsFunc(staying, func(other city.StationID) bool { return !usual(other) }) {
 			at = len(staying) - 1
 		}
-		// It would be the second on its machine, unless it takes the seat of the first.
+		// If the station would be the second on its machine, it must take the seat of the first.
 		s := g.seatingAt(g.now)
 		isBeside := func(other city.StationID) bool { return !s.anyone.Allows(id, []city.StationID{other}) }
 		if first := slices.IndexFunc(staying, isBeside); first >= 0 {
@@ -356,7 +370,7 @@ func (g *group) hasNewcomer(seats []city.StationID) bool {
 	return slices.ContainsFunc(seats, func(id city.StationID) bool { return !slices.Contains(g.row.Members, id) })
 }
 
-// take gives the group its seats, with its own station first.
+// take gives the group's seats to some stations, with its own station first. It does nothing unless one of them is new.
 func (g *group) take(seats []city.StationID) {
 	if !g.hasNewcomer(seats) {
 		return

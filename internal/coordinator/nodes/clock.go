@@ -12,8 +12,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// ClockSamples yields the wall clocks from which the leader estimates the cluster's time. Seconds are sealed by the stations' clocks,
-// and the other nodes may all share one that is wrong. So theirs count only while the stations are too few to outvote one of their own.
+// ClockSamples yields the wall clocks from which the leader estimates the cluster's time. Seconds are sealed by the stations'
+// clocks, and the other nodes may all share one clock that is wrong. So the other nodes' clocks count only while fewer than three
+// stations are alive, too few to outvote a wrong one.
 func (r *Registry) ClockSamples(now node.Now) clustertime.Samples {
 	return func(yield func(time.Duration, int64) bool) {
 		onlyStations := r.StationsKeepTime(now)
@@ -53,10 +54,12 @@ func (r *Registry) StationsKeepTime(now node.Now) bool {
 	return false
 }
 
-// StationTime returns the cluster's time as the stations' clocks back it, or false if they have not in this term.
+// StationTime returns the cluster's time as the stations' clocks confirm it. It reports false if they have not done so in this
+// term.
 //
-// A time that the leader's own clock contradicts counts only once the stations keep to it. Their first heartbeats may have waited
-// in a cut, or may be those of the few whose clocks are wrong. The leader's may be wrong in the same way, so no time counts that is outvoted.
+// The stations' first heartbeats may have been held up in a partition, or may be those of the few whose clocks are wrong. So a
+// time that the leader's own clock contradicts counts only once the stations have kept to it for a while. The leader's clock may
+// be wrong in the same way as theirs, so a time that other clocks may outvote never counts.
 func (c Cluster) StationTime(now node.Now) (millis int64, known bool) {
 	clocks := c.Registry.Clocks(now, slices.Collect(maps.Keys(c.Registry.ByID)))
 	if len(clocks) > 0 {
@@ -68,8 +71,8 @@ func (c Cluster) StationTime(now node.Now) (millis int64, known bool) {
 	return c.Clock.Confirmed(now, clocks)
 }
 
-// mayBeOutvoted reports whether a time is said neither by most stations nor by most of the centre, and other clocks contradict it.
-// It assumes that they do until every node has had time to send the new leader a heartbeat.
+// mayBeOutvoted reports whether a time is too weakly supported: neither most stations nor most of the centre show it, and at most
+// half of all live nodes do. Until every node has had time to send a new leader a heartbeat, that last condition is assumed.
 func (r *Registry) mayBeOutvoted(now node.Now, millis int64) bool {
 	stations, agreed, alive := 0, 0, 0
 	for _, m := range r.All {
@@ -117,7 +120,8 @@ func (r *Registry) centreAgrees(now node.Now, millis int64) bool {
 	return 2*agreed > len(r.Central)
 }
 
-// TwoKernelsSay reports whether a station and a node of the centre say a time, by clocks that cannot be one and the same.
+// TwoKernelsSay reports whether a station and a node of the centre both show a time, and run on different kernels, so that their
+// clocks are independent.
 func (r *Registry) TwoKernelsSay(now node.Now, millis int64) bool {
 	for _, station := range r.ByID {
 		for _, m := range r.Central {

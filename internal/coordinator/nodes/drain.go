@@ -31,7 +31,9 @@ func (r *Registry) Drain(now node.Now, b *state.Batch, name string, draining boo
 	}
 	needed := map[view.Role]int{view.Station: city.GroupSize, view.Merger: 1, view.Gateway: 1}[n.Role]
 	if m := r.ByName[name]; n.Role == view.Station && m != nil && m.silentFor >= r.replaceAfter {
-		needed = epoch.Copies // It does no work, and may keep the last two from saving on their one machine.
+		// The station is dead and does no work. But while it counts, its machine may keep the last two stations from saving on
+		// their one machine.
+		needed = epoch.Copies
 	}
 	if draining && others < needed {
 		return control.ErrConflict.WithDetail("%d other nodes could take the work of %s, and %d are needed", others, name, needed)
@@ -53,7 +55,8 @@ func (r *Registry) Remove(now node.Now, b *state.Batch, name string) *control.Fa
 	return nil
 }
 
-// FinishRemovals takes the names of such nodes once they are drained, which stops them for good, and forgets them once they are silent.
+// FinishRemovals takes the next step for each node that is being removed and is drained. It first takes the name away from the
+// node's process, which stops that for good, and forgets the node once it is silent.
 func (r *Registry) FinishRemovals(now node.Now, b *state.Batch) {
 	for _, m := range r.All {
 		switch {
@@ -73,7 +76,8 @@ func CoordinatorIsNeeded(name string) *control.Failure {
 	return control.ErrConflict.WithDetail("%s is needed for as long as it is one of the coordinators: gridline coordinators remove %[1]s", name)
 }
 
-// NoteDrained records which stations have handed off everything. It takes their own word, since one that is silent may hold the last copy of some frames.
+// NoteDrained records which draining stations have handed off everything. Only a live station's own report counts, since one that
+// is silent may hold the last copy of some frames.
 func (r *Registry) NoteDrained(now node.Now, b *state.Batch) {
 	for _, m := range r.All {
 		if !m.Draining || m.Drained || !m.Alive(now) || m.Load == nil || r.HasWork(now, m) {
@@ -92,8 +96,8 @@ func (r *Registry) Drained(now node.Now, m *Member) bool {
 	return m.Draining && m.Role != view.Coordinator && (m.Drained || m.Role != view.Station) && !r.HasWork(now, m)
 }
 
-// Forget removes a stopped node that has no work from the view. A station that is not there gets a tombstone too:
-// the store may have lost its join, and the groups that it has fed miss it until then.
+// Forget removes a stopped node that has no work from the view. A station's row gets a tombstone even if the view has no such
+// row: the store may have lost the station's join, and the groups that it has fed would go on calling it silent.
 func (r *Registry) Forget(now node.Now, b *state.Batch, name string) *control.Failure {
 	m := r.ByName[name]
 	switch {

@@ -26,8 +26,8 @@ const (
 
 // troubles is a station's record since the second timer was last reset.
 type troubles struct {
-	timer      time.Duration // 0 while there has been no trouble
-	healthyFor time.Duration // since it last restarted, was silent, or lagged
+	timer      time.Duration // the second timer: the time since the first trouble, or 0 while there has been none
+	healthyFor time.Duration // the time since the station last restarted, was silent, or lagged
 	behindFor  time.Duration // for how long it has been behind in all its groups
 	restarts   int
 	failing    bool // the timer has run out, so other stations should take its place in its groups
@@ -40,7 +40,7 @@ func (t *troubles) noteRestart() {
 
 func (t *troubles) lagging() bool { return t.behindFor >= laggingAfter }
 
-// keepsRestarting allows one restart, which may be an operator's.
+// keepsRestarting reports whether the station has restarted more than once. One restart may be an operator's.
 func (t *troubles) keepsRestarting() bool { return t.restarts > 1 }
 
 // add accounts for the time since the last tick, in which the station may have been silent, or behind in all its groups.
@@ -84,8 +84,9 @@ func (r *Registry) trackTroubles(now node.Now, elapsed time.Duration) {
 	}
 }
 
-// inSyncAnywhere says of each station whether some group's leader reports it as caught up. A station is left out if no group can judge it.
-// A group can if two other members are caught up, since otherwise the fault is more likely its leader's.
+// inSyncAnywhere says of each station whether it has caught up in at least one of its groups, by the writer's report and its own.
+// A station is left out if no group can judge it. A group cannot if its writer has no other member either, since the fault is
+// then more likely the writer's.
 func (r *Registry) inSyncAnywhere(now node.Now) map[city.StationID]bool {
 	inSync := make(map[city.StationID]bool, len(r.ByID))
 	for id, g := range r.view.Groups {

@@ -11,7 +11,8 @@ import (
 // are copied twice too. So one that keeps doing that is left without seats until it has stopped, as routers dampen a route that flaps.
 
 const (
-	// flappingAt is the number of lapses from which a station flaps. A lapse that lasts for --replace-after counts twice.
+	// A lapse is one time that a station falls silent, and flappingAt is the number of lapses from which it counts as flapping. A
+	// lapse that lasts for --replace-after counts twice.
 	flappingAt = 4
 	// Lapses are forgotten once the station has been heard for quietPeriods times --replace-after, and no sooner than after minQuiet.
 	quietPeriods, minQuiet = 10, time.Minute
@@ -27,7 +28,8 @@ type flaps struct {
 
 // trackFlaps adds the time since the last tick to the record of every station.
 func (r *Registry) trackFlaps(now node.Now, elapsed time.Duration) {
-	// The others must be able to carry the seats. If more stations than this flap, no seat is much safer than another.
+	// room is how many more stations may be called flapping. The others must be able to carry their seats, and if more than a
+	// third flap, no station is much safer than another.
 	room := min((len(r.ByID)+2)/3, len(r.ByID)-city.GroupSize-1)
 	for _, m := range r.ByID {
 		if m.flaps.flapping {

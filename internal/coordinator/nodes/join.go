@@ -18,8 +18,9 @@ import (
 // This file is the leader's side of node.Registration. A node's row in the view says which process (Run) holds the name, and
 // how late that process got it (Incarnation).
 
-// maxClaimed is the highest incarnation that a process may say it was given, unless the view has it. All later ones are higher, so
-// this must leave them room. They follow the clock in seconds, which reaches it in 2097.
+// maxClaimed is the highest incarnation that a process may claim to have been given, unless the view has it. All later
+// incarnations must be higher, so a false claim must leave them room. They follow the clock in seconds, which reaches maxClaimed
+// in 2097.
 const maxClaimed = 1<<32 - 1<<28
 
 // A joinRequest is a process's request to be listed in the view.
@@ -28,7 +29,8 @@ type joinRequest struct {
 	replaces int64 // the incarnation that it expects to replace
 }
 
-// valid reports whether the request may replace the listed row, which is zero if there is none.
+// valid reports whether the request may replace the listed row, which is zero if there is none. A process that has no incarnation
+// yet must name the one that it replaces, so that an old request which arrives late cannot take the name back.
 func (j joinRequest) valid(listed view.Node) bool {
 	if j.Incarnation == 0 {
 		return j.Run == listed.Run || j.replaces == listed.Incarnation
@@ -53,7 +55,7 @@ func (r *Registry) Admit(now node.Now, b *state.Batch) {
 		j := r.joining[name]
 		listed := r.view.Nodes[name]
 		if !j.valid(listed) {
-			continue // another was admitted while it waited
+			continue // Another process was admitted while this one waited.
 		}
 		n := j.Node
 		n.Draining, n.Drained = listed.Draining, listed.Drained && n.Run == listed.Run
@@ -65,7 +67,8 @@ func (r *Registry) Admit(now node.Now, b *state.Batch) {
 		if n.Incarnation == 0 {
 			n.Incarnation = b.NextIncarnation(now.Wall / 1000)
 		}
-		// If this leader has heard the process before, the coordinators were not put back with the station.
+		// The station is back from a snapshot, and the coordinators may be too, in which case the view may lack masks. But if
+		// this leader has heard the station before, they were not put back with it.
 		if m := r.ByName[name]; n.Restored && n.Run != listed.Run && (m == nil || !m.reported) && r.view.City != nil {
 			b.Cluster = new(*cmp.Or(b.Cluster, &r.view.Cluster))
 			b.Cluster.MasksUnsure = max(b.Cluster.MasksUnsure+1, reading.SecondOf(now.Wall))
@@ -120,7 +123,7 @@ func (m *Member) NoteNewHolder() {
 	m.troubles.noteRestart()
 }
 
-// NextAdmission returns when admit should be called, if any process is waiting for it.
+// NextAdmission returns when Admit should be called, and whether any process is waiting for it.
 func (r *Registry) NextAdmission() (at time.Duration, waiting bool) {
 	return r.nextAdmit, len(r.joining) > 0
 }

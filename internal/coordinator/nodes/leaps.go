@@ -9,7 +9,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// falseLeap returns how much of the clock in a heartbeat is a leap that the stations' time should not follow.
+// falseLeap returns by how many milliseconds the clock in a station's heartbeat has leapt ahead without the centre's clocks
+// following, or 0. The stations' time leaves that out.
 func (r *Registry) falseLeap(now node.Now, m *Member, h *wire.Heartbeat) int64 {
 	if m.Role != view.Station {
 		return 0
@@ -24,8 +25,9 @@ func (r *Registry) falseLeap(now node.Now, m *Member, h *wire.Heartbeat) int64 {
 	return leap
 }
 
-// unseenLeap returns how far a new process's clock is ahead of the station's last, if the centre still bears that out.
-// The process cannot know, until a grant tells it.
+// unseenLeap returns how far a new process's clock is ahead of the clock of the station's last process, if that is a leap and the
+// centre still agrees with the old clock. Otherwise it returns 0. The new process cannot know of such a leap until a grant tells
+// it.
 func (r *Registry) unseenLeap(now node.Now, m *Member, h *wire.Heartbeat) int64 {
 	earlier := now.Mono.Milliseconds() + m.ClockOffset
 	if !m.reported || h.Run == m.judgedRun || h.Clock-earlier < clustertime.MinLeap || !clustertime.Agree(earlier, r.CentreTime(now)) {

@@ -34,7 +34,8 @@ func (r *Registry) Report(now node.Now, station, group city.StationID) *wire.Gro
 	return nil
 }
 
-// GroupLeader returns the station that says it leads a group. If several say so, the station with the newest seal wins.
+// GroupLeader returns the station that says that it is a group's writer, and its report, which is nil if no live station says so.
+// If several do, the one with the newest seal wins.
 func (r *Registry) GroupLeader(now node.Now, group city.StationID) (leader city.StationID, reported *wire.GroupLoad) {
 	for _, id := range append(slices.Clip(r.view.Groups[group].Members), r.leads[group]) {
 		if g := r.Report(now, id, group); g != nil && g.Leading && (reported == nil || g.Sealed > reported.Sealed) {
@@ -44,7 +45,7 @@ func (r *Registry) GroupLeader(now node.Now, group city.StationID) (leader city.
 	return leader, reported
 }
 
-// Voters returns the members that have caught up, according to both themselves and their leader.
+// Voters returns the members of a group's running epoch: those that its writer lists, and that say so themselves.
 func (r *Registry) Voters(now node.Now, group city.StationID) (voters []city.StationID) {
 	if _, reported := r.GroupLeader(now, group); reported != nil {
 		for _, id := range reported.Members {

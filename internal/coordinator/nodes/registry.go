@@ -2,6 +2,18 @@
 //
 // The Registry says which process holds each name (join.go), which nodes are healthy (registry.go, failing.go, flapping.go) or
 // being drained (drain.go), what stations report of their logs (progress.go), and what their clocks say (clock.go).
+//
+// # Words
+//
+//   - A [Member] is any node, and not only a member of a group. It is listed once the view has a row for it, and alive while its
+//     heartbeats keep coming.
+//   - The stations' time is the time on which the stations' clocks agree. The centre's time is that of all other nodes.
+//   - A leap is a sudden step ahead of a station's wall clock. It is false if the centre's clocks do not follow it.
+//   - A grant is the leader's reply to a station's heartbeat. It raises the ceilings of the station's epochs, and gives the
+//     stations' time.
+//   - A station is troubled if it is alive but unreliable: it restarts, flaps, or lags behind its groups. It is failing once that
+//     has lasted for --replace-after, and then loses its seats.
+//   - A group's leader is its writer.
 package nodes
 
 import (
@@ -25,43 +37,51 @@ const (
 	maxNodes = 1 << 16
 	// A node is given work only once it has been alive for this long.
 	stableAfter = 5 * time.Second
-	// Every admission is sent to all nodes, so admissions are batched: they are this far apart for every thousand nodes.
+	// Every admission of a node is sent to all nodes, so admissions are batched. Two batches are joinGap apart for every thousand
+	// nodes.
 	joinGap = 250 * time.Millisecond
 )
 
 // A Member is a node as the leader knows it in this term.
 type Member struct {
 	view.Node
-	Listed bool // in the view
+	Listed bool // the view has a row for the node
 
-	LastSeen   time.Duration // its last heartbeat, or else when the leader learnt of it
+	LastSeen   time.Duration // when its last heartbeat came, or else when the leader learnt of it
 	AliveSince time.Duration // the start of its current unbroken series of heartbeats
 
-	ClockOffset   int64             // its wall clock minus the leader's monotonic clock, in milliseconds
-	Leap          int64             // how much further ahead a leap has put that clock, which neither the station nor the centre has followed
-	GrantedOffset int64             // likewise for its heartbeat's Granted; or 0
+	// ClockOffset is the node's wall clock, without Leap, minus the leader's monotonic clock, in milliseconds.
+	ClockOffset int64
+	// Leap is by how many milliseconds a station's wall clock has falsely leapt ahead, or 0. That much is left out of the
+	// stations' time.
+	Leap int64
+	// GrantedOffset is like ClockOffset, for another clock of a station that gets no grants: the time in its last grant, carried
+	// forward by its monotonic clock. It is 0 for any other node.
+	GrantedOffset int64
 	Load          *wire.StationLoad // of a station
 	Room          *wire.MergerRoom  // of a merger: what it has left for new queries
-	History       string            // of a merger: what is wrong with its store
+	History       string            // of a merger: what is wrong with its history store, if anything
 	GatewayMemory int               // of a gateway: the bytes that it has for queries
 	InTouch       bool              // of a gateway: it hears the mergers that it needs
-	InTouchMS     int64             // and for how long it has
+	InTouchMS     int64             // of a gateway: for how long it has been InTouch
 	StoreFails    bool              // of a gateway: it cannot write to the store of history
-	Archive       *view.Archive     // of a coordinator: the settings in its city file
-	TimeZone      string            // likewise
+	Archive       *view.Archive     // of a coordinator: the archive's settings in its city file
+	TimeZone      string            // of a coordinator: the time zone in its city file
 
-	CoordinatorMemory int // of a coordinator: all its bytes
+	CoordinatorMemory int // of a coordinator: the bytes of memory that it may use
 
-	OutOfTouch bool // of a station: its groups have gone on to new pairs or epochs, and it has not heard
+	OutOfTouch bool // of a station: one of its groups has gone on to a new pair or epoch, and it has not heard
 
 	reported  bool          // it has sent a heartbeat in this term
-	silentFor time.Duration // how long it has been silent while most stations were alive
-	troubles  troubles      // of a station
-	flaps     flaps         // likewise
+	silentFor time.Duration // how long it has been silent, counting only time in which the registry was Informed
+	troubles  troubles      // of a station (failing.go)
+	flaps     flaps         // of a station (flapping.go)
 
-	judgedRun uint64 // of a station: the last process that could judge its own leaps
+	// judgedRun is a station's last process whose own report of a leap can be relied on. A new process cannot know of a leap from
+	// before it started (leaps.go).
+	judgedRun uint64
 
-	steadyOffset int64 // with which every ClockOffset has agreed since steadySince
+	steadyOffset int64 // a value that every ClockOffset since steadySince has agreed with
 	steadySince  time.Duration
 }
 
@@ -73,7 +93,8 @@ func (m *Member) Alive(now node.Now) bool {
 // Reported reports whether the node has sent a heartbeat in this term.
 func (m *Member) Reported() bool { return m.reported }
 
-// Troubled reports whether a station keeps restarting or falling silent, or does not keep up with its groups.
+// Troubled reports whether a station keeps restarting or falling silent, or does not keep up with its groups. Such a station is
+// not chosen while another will do.
 func (m *Member) Troubled() bool {
 	return m.troubles.lagging() || m.troubles.keepsRestarting() || m.troubles.failing || m.flaps.flapping
 }
@@ -90,14 +111,16 @@ type Registry struct {
 	Central []*Member // the members that are not stations, in the same order
 	ByID    map[city.StationID]*Member
 	joining map[string]joinRequest
-	leads   map[city.StationID]city.StationID // by group: the station that last said it leads, which may have no seat
+	leads   map[city.StationID]city.StationID // by group: the station that last said that it is the writer, which may be a guest without a seat
 
 	LastArrival       time.Duration // when any node last became alive
 	LastMergerArrival time.Duration
 	nextAdmit         time.Duration // no node is admitted before then
 	lastTick          time.Duration
 	MostAlive         bool // more than half the stations are alive
-	Informed          bool // enough are alive to move work: most, or two
+	// Informed says that enough stations are alive, most of them or at least two, for the leader to trust that a silent node is
+	// really gone. Otherwise the leader itself may be cut off.
+	Informed bool
 }
 
 // NewRegistry returns the registry of a term that begins now. A node's work goes to others after it has been silent for replaceAfter.
@@ -145,8 +168,9 @@ func (r *Registry) ApplyView(now node.Now, u *view.Update) {
 	}
 }
 
-// Tick adds to the silent time of nodes. It counts only time in which the leader was running and informed.
-// Otherwise the fault is more likely the leader's own.
+// Tick is called once every TickInterval. It updates MostAlive and Informed, and the timers by which silent and troubled nodes
+// are replaced. The timers count only time in which the leader was running and Informed, since otherwise the fault is more likely
+// the leader's own.
 func (r *Registry) Tick(now node.Now) {
 	known, alive := 0, 0
 	for _, m := range r.ByID {
@@ -182,7 +206,8 @@ func (r *Registry) Present(now node.Now, role view.Role) (present []*Member) {
 	return present
 }
 
-// Health says whether a node can be given work.
+// Health says whether a node can be given work. A dead node's work goes to others, and so does a draining node's. A suspect node
+// keeps its work, but gets no more.
 func (r *Registry) Health(now node.Now, m *Member) plan.Health {
 	switch {
 	case m.silentFor >= r.replaceAfter || m.troubles.failing || m.flaps.flapping || m.Banned:
@@ -214,7 +239,7 @@ func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 	}
 }
 
-// MarkAlive records a heartbeat, which carried the node's wall clock.
+// MarkAlive records that a node has just been heard, and what its wall clock showed, in Unix milliseconds.
 func (r *Registry) MarkAlive(now node.Now, m *Member, clock int64) {
 	m.ClockOffset = clock - now.Mono.Milliseconds()
 	if !m.Alive(now) || !clustertime.Agree(m.ClockOffset, m.steadyOffset) {

@@ -37,7 +37,8 @@ func (s *State) OldestBase(a Audience) (oldestBase int64) {
 	return oldestBase
 }
 
-// Newest is the revision that an audience's views should have: for stations, that of the last change that they see.
+// Newest returns the revision at which an audience's views are up to date. For stations that is the last change of a topic that
+// they see, so that other changes cost them no message.
 func (s *State) Newest(a Audience) int64 {
 	if a != Stations {
 		return s.View.Revision
@@ -78,7 +79,8 @@ func (s *State) Update(a Audience, since int64) (u *view.Update, rows int) {
 	return u, rows
 }
 
-// PartialNewest is the revision that partial views should have. They depend on the layouts, without containing them.
+// PartialNewest is Newest for the stations that have partial views. Which rows such a view has depends on the layouts, although
+// it does not contain them.
 func (s *State) PartialNewest() int64 {
 	return max(s.Newest(Stations), s.history[LayoutTopic].last())
 }

@@ -8,7 +8,7 @@ import "slices"
 // keptAuthors is how many terms are remembered.
 const keptAuthors = 64
 
-// An author has committed the revisions from one on, up to the next author's first.
+// An author is a term that has committed the revisions from From on, up to the next author's first.
 type author struct {
 	_    struct{} `cbor:",toarray"`
 	Term uint32
@@ -32,7 +32,8 @@ func (s *State) AuthorOf(revision int64) uint32 {
 	return 0
 }
 
-// Lacks reports whether a revision is known to be no part of the store's past. Its author may be 0.
+// Lacks reports whether a revision that a node has seen is known to be no part of this store's past: it is newer than the store,
+// or another term wrote the store's revision of that number. author may be 0 if it is not known.
 func (s *State) Lacks(revision int64, author uint32) bool {
 	own := s.AuthorOf(revision)
 	return revision > s.View.Revision || author != 0 && own != 0 && author != own

@@ -26,6 +26,7 @@ func (s *State) retire(key string) bool {
 	return true
 }
 
+// addSingle takes a query, or its tombstone, that an earlier release stored in a row of its own.
 func (l *loaded) addSingle(id string, revision int64, value []byte) (err error) {
 	q := view.Tombstone(id)
 	if len(value) > 0 {

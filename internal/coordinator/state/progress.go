@@ -13,7 +13,7 @@ import (
 // Progress is the rows that change every few seconds. They are no part of the view, so they have no revision, and no node is sent them.
 type Progress struct {
 	Ceilings epoch.Ceilings
-	Records  map[int][]Record // of the epochs that are not closed, by shard
+	Records  map[int][]Record // the records of the epochs that are not closed, by the number of the stored row that has them
 }
 
 // A Record is how far an epoch is known to have got.

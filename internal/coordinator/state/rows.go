@@ -106,7 +106,7 @@ type key interface {
 type keyed[K key, V any] struct {
 	changes func(*view.Update) *view.Changes[K, V]
 	rows    func(*view.View) map[K]V
-	only    func(K) bool // nil for the whole table
+	only    func(K) bool // which keys belong to this topic; nil if all do
 }
 
 func (t keyed[K, V]) each(u *view.Update, f func(string, any)) {
@@ -271,7 +271,7 @@ func ClusterOf(row etcd.Row) string {
 	return cluster.ID
 }
 
-// PastIsSettled reports whether that row says for sure if the city has had another cluster.
+// PastIsSettled reports whether the cluster's stored row says for sure whether the city has had an earlier cluster.
 func PastIsSettled(row etcd.Row) bool {
 	var cluster struct{ UnknownPast, Replaces bool }
 	_, value, _ := splitRow(row)

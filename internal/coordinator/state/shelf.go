@@ -13,15 +13,18 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// Each restart adds an epoch to a group, so its epochs may not fit one row of the store. The closed ones get rows of their own.
+// Each restart adds an epoch to a group, so a group's epochs may not fit in one row of the store. Closed epochs therefore get
+// rows of their own, and are then said to be on the group's shelf.
 //
-// A commit may be written only in part, so the group's row alone says what counts. It keeps the first epoch, the last, and each that
-// the commit changes. Any other between those is on the shelf: its row is written before the group's, and deleted only after it.
+// A commit may be written only in part, so the group's row alone says which epochs count. That row keeps the first epoch, the
+// last, and each that is not closed or that the commit changes. A shelved epoch counts if it lies between the first and the last,
+// and the group's row does not have it. Its row is written before the group's, and deleted only after the group's.
 
 // EpochPrefix begins the key of each such row.
 const EpochPrefix = "epoch/"
 
-// A shelf has the numbers of a group's epochs that have rows. They are false for a row that a torn commit has left behind.
+// A shelf has the numbers of a group's epochs that have rows of their own. The value is false for a row that does not count,
+// which a partly written commit has left behind.
 type shelf map[uint32]bool
 
 func epochKey(group city.StationID, number uint32) string {
@@ -54,7 +57,8 @@ func (s *State) unshelve(found *loaded) {
 	}
 }
 
-// groupRows returns the rows that store a group, in order, and notes what is on its shelf afterwards. Value is nil if it is dropped.
+// groupRows returns the rows that store a group, in the order in which they must be written, and notes what is on its shelf
+// afterwards. value is nil if the group is dropped.
 func (b *Batch) groupRows(key string, value any) (rows []etcd.Row) {
 	id := ParseKey[city.StationID](key)
 	committed, before, after := b.base.View.Groups[id].Epochs, b.base.shelves[id], shelf{}

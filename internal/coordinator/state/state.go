@@ -1,7 +1,13 @@
 // Package state is the leader's copy of the store: the view, and the revision at which each of its rows last changed.
 //
-// Changes are collected in a Batch, written as rows (rows.go), and applied when they are committed. The revisions tell any
-// leader which rows a node lacks (audience.go).
+// Changes are collected in a Batch, written as rows (rows.go), and applied when they are committed. The revisions tell any leader
+// which rows a node lacks (audience.go).
+//
+// A commit is not atomic: after a failure, any prefix of its rows may have been written. So rows are written in an order in which
+// each prefix makes sense.
+//
+// A topic is one table of the view. A tombstone is what stays of a removed row, so that nodes can be told of the removal. A
+// topic's horizon is the revision up to which its tombstones have been deleted.
 package state
 
 import (
@@ -31,18 +37,20 @@ const (
 	KeptTombstones = 4096
 )
 
-// The head is the first row of every commit. So even a partly written commit never stores a row without the counter that
-// numbered it.
+// The head is the first row of every commit, and holds the counters. So even a partly written commit never stores a row without
+// the counter that numbered it.
 type head struct {
 	Format   int
 	LastKey  uint64        // the key of the newest query
 	Horizons [topics]int64 // by topic: tombstones up to this revision have been deleted
 
-	Version version.Cluster `cbor:",omitempty"` // in which this commit's rows are written. An old program may be unable to read any other row.
+	// Version is the cluster version in which this commit's rows are written. It is here because an old program may be unable to
+	// read any other row.
+	Version version.Cluster `cbor:",omitempty"`
 
 	LastIncarnation int64    `cbor:",omitempty"`
 	Alarm           string   `cbor:",omitempty"` // why the coordinators have stopped for good
-	Authors         []author `cbor:",omitempty"` // oldest first
+	Authors         []author `cbor:",omitempty"` // the terms that have committed the newest revisions, oldest first (authors.go)
 }
 
 // A State is everything in the store: the view, and the revision at which each of its rows last changed.
@@ -50,7 +58,7 @@ type State struct {
 	View     view.View
 	Queries  *querylog.Log
 	Progress Progress
-	Audit    auditlog.Log // which, unlike the rest, already has the entries of a commit in flight
+	Audit    auditlog.Log // unlike the rest, this already has the entries of a commit in flight
 	head     head
 	history  [topics]history
 	shelves  map[city.StationID]shelf
@@ -172,7 +180,7 @@ func (h *history) record(c change) {
 	}
 }
 
-// after returns the changes since a revision, among them some that are no longer the newest.
+// after returns the changes since a revision, including some that later changes have superseded.
 func (h *history) after(revision int64) []change {
 	return h.changes[sort.Search(len(h.changes), func(i int) bool { return h.changes[i].Revision > revision }):]
 }
@@ -238,7 +246,7 @@ func (b *Batch) Rows() []etcd.Row {
 	for _, key := range b.retired {
 		rows = append(rows, etcd.Row{Key: key})
 	}
-	for _, key := range ended.KeysOf(b.Records.Put) { // ahead of the queries, so that none ends without a trace
+	for _, key := range ended.KeysOf(b.Records.Put) { // These go ahead of the queries, so that a partly written commit ends no query without a record.
 		rows = append(rows, encodeRow(rowKey(recordTopic, key), b.Revision, b.Records.Put[key]))
 	}
 	for _, t := range writeOrder {
@@ -283,9 +291,10 @@ func (b *Batch) NextKey() uint64 {
 	return b.head.LastKey
 }
 
-// SkipKeysUntil makes the keys of all later queries greater than any that were given out before some time, since no cluster makes a query each microsecond.
+// SkipKeysUntil makes the keys of all later queries greater than any that were given out before some time. It moves the counter
+// on to that time in microseconds, since no cluster makes a query each microsecond.
 func (b *Batch) SkipKeysUntil(millis int64) {
-	const most = 1<<53 - 1<<40 // whatever the clock says, they must stay below 2^53, which JavaScript can hold
+	const most = 1<<53 - 1<<40 // Whatever the clock says, keys must stay below 2^53, which JavaScript can hold.
 	b.head.LastKey = max(b.head.LastKey, uint64(min(max(millis, 0), most/1000))*1000)
 }
 
@@ -304,7 +313,7 @@ func (b *Batch) RaiseAlarm(reason string) { b.head.Alarm = reason }
 // Alarm says why the coordinators have stopped for good, or is empty.
 func (s *State) Alarm() string { return s.head.Alarm }
 
-// LastKey returns a key that no query's is above.
+// LastKey returns a key that is at least as great as every query's.
 func (s *State) LastKey() uint64 { return s.head.LastKey }
 
 // LastChange returns the revision at which a topic last changed, or 0.
