@@ -1,10 +1,11 @@
 // Package auditlog is the leader's record of who changed what.
 //
-// Entries are packed into segments, each of which is one row of the store. A commit writes them before the changes that they
-// tell of, so no change is without its entry. A commit that fails ends the term, and the next leader loads the log afresh.
+// Entries are packed into segments, each of which is one row of the coordinators' store. A commit writes them before the changes
+// that they tell of, so no change is without its entry. A commit that fails ends the term, and the next leader loads the log
+// afresh.
 //
-// Gateways copy the entries to the store of history (stored.go), and only those that are there are ever dropped. While that store
-// fails, the log grows, and authors who add much are refused (charges.go).
+// Gateways copy the entries to the history store (stored.go). An entry is called stored once it is there, and only stored entries
+// are ever dropped. While the history store fails, the log grows, and authors who add much are refused (charges.go).
 package auditlog
 
 import (
@@ -27,7 +28,7 @@ const (
 	KeptBytes = 64 << 20
 
 	segmentBytes = 4 << 10 // the last segment is rewritten with each entry, until it has this size
-	maxSubjects  = 500     // of one entry, so that it fits any store's row
+	maxSubjects  = 500     // the most subjects of one entry, so that it fits any store's row
 	pageBytes    = 256 << 10
 )
 
@@ -37,8 +38,8 @@ type Log struct {
 	bytes    int
 	unsaved  int // how many of the last segments have changed since Flush
 
-	stored      int64 // the number up to which the store of history has the entries
-	markUnsaved bool  // that has changed since Flush
+	stored      int64 // the number up to which the history store has the entries
+	markUnsaved bool  // stored has changed since Flush
 	charges
 }
 
@@ -99,7 +100,8 @@ func (l *Log) append(e api.AuditEntry) {
 	l.charge(s, e.By, len(encoded))
 }
 
-// Flush returns the rows that the next commit must write.
+// Flush returns the rows that the next commit must write. Those include the removal of old segments that are in the history
+// store.
 func (l *Log) Flush() (rows []etcd.Row) {
 	for _, s := range l.segments[len(l.segments)-l.unsaved:] {
 		value, _ := cbor.Marshal(s)
@@ -119,7 +121,8 @@ func (l *Log) Flush() (rows []etcd.Row) {
 	return rows
 }
 
-// Read returns the entries of the first few segments that have any from a start on.
+// Read returns a page of encoded entries, beginning with the first segment that has any from a start on. The page has whole
+// segments, so some entries may be before the start.
 func (l *Log) Read(start control.AuditStart) (entries []byte) {
 	for i := 0; i < len(l.segments) && len(entries) < pageBytes; i++ {
 		if s := &l.segments[i]; s.Last > start.After && s.LatestMS >= start.FromMS {
@@ -129,7 +132,7 @@ func (l *Log) Read(start control.AuditStart) (entries []byte) {
 	return entries
 }
 
-// Dropped returns the number of the last entry that only the store of history can have.
+// Dropped returns the number of the newest entry that has been dropped here, and that only the history store has, or 0.
 func (l *Log) Dropped() int64 {
 	if len(l.segments) == 0 {
 		return 0

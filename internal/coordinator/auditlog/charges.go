@@ -9,7 +9,7 @@ const (
 	ChargedFor     = 24 * time.Hour
 	allowanceBytes = KeptBytes
 
-	sharedBytes  = 2 * KeptBytes // the unstored entries of all authors together
+	sharedBytes  = 2 * KeptBytes // the limit on the unstored entries of all authors together
 	mostBytes    = 3 * KeptBytes // the limit on unstored entries that applies to administrators
 	reserveBytes = 64 << 10      // what each author may always add, so that no author can block the others
 )
@@ -19,11 +19,12 @@ type charges struct {
 	total    int            // bytes of the entries that are not stored
 	byAuthor map[string]int // the same bytes, by author
 
-	added   map[string]int // since sinceMS, stored or not; a new leader begins afresh
+	added   map[string]int // each author's bytes since sinceMS, stored or not; a new leader begins afresh
 	sinceMS int64
 }
 
-// HasRoomFor reports whether an author may add entries of any size. An author may have only as many unstored bytes as it leaves free.
+// HasRoomFor reports whether an author may add entries of any size. An author may have only as many unstored bytes as are still
+// free, so that it always leaves room for others.
 func (c *charges) HasRoomFor(author string) bool {
 	return c.byAuthor[author] < sharedBytes-c.total && !c.Spent(author)
 }

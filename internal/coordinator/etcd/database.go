@@ -26,6 +26,9 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// This file checks and edits etcd's bbolt database directly, while etcd is not running on it. A member starts only on a database
+// that has passed these checks and has been rebuilt.
+
 // checkDatabase detects corruption that etcd would miss or crash on, because its database has no checksums.
 func checkDatabase(path string, log *raftLog, peers map[string]string) error {
 	applied, err := appliedIndex(path)
@@ -69,7 +72,7 @@ func rebuildDatabase(from, to string) error {
 	}
 	err = readDatabase(from, func(tx *bbolt.Tx) error { return bbolt.Compact(rebuilt, tx.DB(), 16<<20) })
 	if err != nil {
-		go rebuilt.Close() // a panic may have left it in a transaction
+		go rebuilt.Close() // A panic may have left it in a transaction, and Close would then block.
 		return err
 	}
 	return errors.Join(rebuilt.Sync(), rebuilt.Close())
@@ -112,7 +115,8 @@ func appliedIndex(path string) (applied uint64, err error) {
 	return applied, err
 }
 
-// appliedState is appliedIndex with the voters at that entry. It is zero for a database that cannot be read.
+// appliedState returns what appliedIndex does, and Raft's voters as of that entry. Both are zero for a database that cannot be
+// read.
 func appliedState(path string) (applied uint64, voters *raftpb.ConfState) {
 	voters = new(raftpb.ConfState)
 	if readDatabase(path, func(tx *bbolt.Tx) error {
@@ -123,6 +127,8 @@ func appliedState(path string) (applied uint64, voters *raftpb.ConfState) {
 	return applied, voters
 }
 
+// readDatabase runs a read-only transaction on a file that may be damaged. It checks the pages first, and turns a panic or a
+// memory fault into an error.
 func readDatabase(path string, read func(*bbolt.Tx) error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer recoverAsError(&err)
@@ -207,7 +213,8 @@ func readdress(path string, c *Config) (id types.ID, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	id = founders.MemberByName(c.Name).ID // for a database so new that it lists no members, or one in which the member has no vote
+	// This id holds unless the database lists the member: it may be too new, or the member may have no vote.
+	id = founders.MemberByName(c.Name).ID
 	err = updateDatabase(path, func(tx *bbolt.Tx) error {
 		bucket := tx.Bucket(schema.Members.Name())
 		if bucket == nil {
@@ -251,7 +258,8 @@ func putMember(bucket *bbolt.Bucket, m membership.Member) error {
 	return bucket.Put([]byte(m.ID.String()), text)
 }
 
-// eachWrite calls f with every row that a log or its database has written, and says whether that is known to be committed.
+// eachWrite calls f with every row that a log's entries or its database have written, and says whether that write is known to be
+// committed.
 func eachWrite(path string, log *raftLog, f func(row Row, committed bool)) error {
 	note := func(key, value []byte, committed bool) {
 		if name, isRow := strings.CutPrefix(string(key), Prefix+rowsKey); isRow {

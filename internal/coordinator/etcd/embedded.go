@@ -40,7 +40,8 @@ const (
 	Prefix = "gridline/"
 
 	token = "gridline"
-	// etcd's leader sends no heartbeat while it waits for a sync, and may share its disk with hundreds of stations.
+	// defaultElection is longer than etcd's own default. etcd's leader sends no heartbeat while it waits for a sync, and may
+	// share its disk with hundreds of stations.
 	defaultElection = 1500 * time.Millisecond
 	// entryBytes is the most that an entry of the log holds on average. So the 1,000 between two snapshots take 64 MB.
 	entryBytes = 64 << 10
@@ -48,7 +49,7 @@ const (
 
 var embeddedLimits = limits{rows: 2000, bytes: 4<<20 + 64<<10}
 
-// A member preallocates two log segments when it starts, and by default each has 64 MB.
+// A member preallocates two log segments when it starts, and etcd's default of 64 MB each would waste the disk.
 func init() { wal.SegmentSizeBytes = 8 << 20 }
 
 // Config describes one member of an embedded etcd.
@@ -56,15 +57,15 @@ type Config struct {
 	Name      string
 	Dir       string
 	Peers     map[string]string // every member's URL, by name: one, or three to five
-	Addresses map[string]string // where nodes reach each, for the Roster
+	Addresses map[string]string // where nodes reach each coordinator, by name, for the Roster
 	Listen    string            // host:port for peers, if not that of the member's own URL
 	ClientURL string            // for etcdctl; none if empty
 	Election  time.Duration     // silence after which a member stands for election; 0 for the default
 	Log       *slog.Logger
 
 	// ClusterKey and ClusterOf are required if there are several members.
-	ClusterKey string           // of the row that creates a cluster
-	ClusterOf  func(Row) string // the id in that row, or "" if only a newer program can use the cluster
+	ClusterKey string           // the key of the row that creates a cluster
+	ClusterOf  func(Row) string // returns the cluster's id in that row, or "" if only a newer program can use the cluster
 
 	// Identity, if set, makes the member talk to coordinators only. All URLs must then be https.
 	Identity *trust.Identity
@@ -90,7 +91,7 @@ type Embedded struct {
 	life   context.Context // ends when the member has stopped for good, with the reason
 	end    context.CancelCauseFunc
 	tasks  sync.WaitGroup
-	warned time.Time // of a step that failed
+	warned time.Time // when a failed step or an alarm was last logged
 }
 
 // running is the etcd server, from when the member enters the Raft group until it leaves.
@@ -214,6 +215,8 @@ func (e *Embedded) awaitRunning(ctx context.Context) (*running, error) {
 	return nil, cmp.Or(context.Cause(e.life), ctx.Err())
 }
 
+// enterRaft starts etcd's server on the member's files. The URL that it advertises has the member's run and generation, by which
+// peers admit its requests.
 func (e *Embedded) enterRaft(own quorum.Status) error {
 	config, err := e.settings()
 	if err != nil {
@@ -245,7 +248,7 @@ func (e *Embedded) enterRaft(own quorum.Status) error {
 	return nil
 }
 
-// leaveRaft returns where the log ended.
+// leaveRaft stops etcd's server, and returns where its log ended in memory.
 func (e *Embedded) leaveRaft() quorum.Position {
 	e.config.Log.Warn("leaving etcd's Raft group, to compare logs again")
 	e.disk.Lock()
@@ -313,9 +316,9 @@ func (e *Embedded) settings() (*embed.Config, error) {
 	c.QuotaBackendBytes = quotaBytes
 	c.AutoCompactionMode = embed.CompactorModePeriodic
 	c.AutoCompactionRetention = "1m"
-	c.SnapshotCount = 1000 // entries are large, and stay in memory until then
+	c.SnapshotCount = 1000 // Entries are large, and stay in memory until a snapshot.
 	c.SnapshotCatchUpEntries = 500
-	c.BackendBatchInterval = time.Second // the log is what makes a write durable
+	c.BackendBatchInterval = time.Second // The database may be synced rarely, since the log is what makes a write durable.
 
 	output := zapcore.NewCore(zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig()), os.Stderr, zap.DPanicLevel)
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(output))
@@ -334,7 +337,7 @@ func (e *Embedded) Close() {
 		forceStop.Stop()
 	}
 	e.server.Close()
-	e.serving.Wait() // A server that had not yet begun closes its port only then.
+	e.serving.Wait() // A server that had not yet begun to serve closes its port only when Serve returns.
 }
 
 // ReadLocal implements Backend. It must follow Start.

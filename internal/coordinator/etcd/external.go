@@ -81,7 +81,7 @@ func (o *External) Campaign(ctx context.Context, follow func(leader string)) (*T
 		}
 		if len(r.Kvs) > 0 {
 			follow(string(r.Kvs[0].Value))
-			watch, cancel := context.WithTimeout(ctx, leaseSeconds*time.Second) // A member that is cut off reports no change.
+			watch, cancel := context.WithTimeout(ctx, leaseSeconds*time.Second) // The watch has a timeout, since a member that is cut off reports no change.
 			awaitChange(watch, o.client, key, r.Header.Revision)
 			cancel()
 		} else if term, err := o.acquire(ctx, key); errors.Is(err, rpctypes.ErrNoSpace) {

@@ -80,11 +80,12 @@ func readImage(r io.Reader, database io.Writer) (*raftLog, error) {
 	return log, err
 }
 
-// stage checks an image and writes it to a temporary folder, which finishInstall then puts in place.
-// The member is given a vote for itself in the log's term, so that it cannot vote twice in it.
+// stage checks an image, and writes it to a temporary folder, which finishInstall then puts in place. For a step that begins a
+// generation, it also writes the new voters and the generation's first entry. The member is given a vote for itself in the log's
+// term, since it may have voted in that term before and must not vote twice.
 func (e *Embedded) stage(image io.Reader, step quorum.Step) error {
 	staged := folder(filepath.Join(e.config.Dir, "staged"))
-	defer os.RemoveAll(string(staged)) // or a copy that has filled the disk leaves no room for a vote
+	defer os.RemoveAll(string(staged)) // A failed copy may have filled the disk, and must not leave it without room for a vote.
 	if err := errors.Join(os.RemoveAll(string(staged)), os.MkdirAll(staged.path("snap"), 0o700)); err != nil {
 		return err
 	}
@@ -162,7 +163,8 @@ func (f folder) sync() error {
 	return errors.Join(disk.SyncFolder(f.path("snap")), disk.SyncFolder(f.path("wal")), disk.SyncFolder(string(f)))
 }
 
-// empty reports whether the member has never saved anything. It makes its files before it has anything to put in them.
+// empty reports whether the member has never saved anything. Its files may exist all the same, since etcd makes them before it
+// has anything to put in them.
 func (f folder) empty() bool {
 	if wal.Exist(f.path("wal")) {
 		return false
@@ -171,7 +173,8 @@ func (f folder) empty() bool {
 	return errors.Is(err, os.ErrNotExist) || err == nil && applied == 0
 }
 
-// database is the file that goes with the log: a snapshot from the leader, if one was saved but not yet put in place.
+// database returns the path of the database that goes with a log. That is a snapshot from the leader, if one was saved but not
+// yet put in place.
 func (f folder) database(log *raftLog) string {
 	received := f.path("snap", fmt.Sprintf("%016x.snap.db", log.snapshot.GetIndex()))
 	if _, err := os.Stat(received); err == nil {
@@ -180,8 +183,8 @@ func (f folder) database(log *raftLog) string {
 	return f.path("snap", "db")
 }
 
-// readLog reads up to a torn tail, and fails on any other damage. Unless the member is running, a log that might not fit
-// in memory is read only from the last entry that the database has applied.
+// readLog reads the write-ahead log up to a torn tail, and fails on any other damage. Unless the member is running, a log that
+// might not fit in memory is read only from the last entry that the database has applied.
 func (f folder) readLog(running bool) (log *raftLog, err error) {
 	defer recoverAsError(&err)
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), f.path("wal"))

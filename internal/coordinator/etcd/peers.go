@@ -28,14 +28,14 @@ const (
 	stallLimit = 5 * time.Second
 )
 
-// decide lends the member's decisions to one caller at a time.
+// decide calls use with the member's state machine and the time, under the lock.
 func (e *Embedded) decide(use func(m *quorum.Member, now time.Duration)) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	use(e.member, time.Since(e.began))
 }
 
-// status waits for no disk, so a member whose disk hangs still says that it is busy.
+// status returns what the member tells its peers. It waits for no disk, so a member whose disk hangs still says that it is busy.
 func (e *Embedded) status() (s quorum.Status) {
 	e.decide(func(m *quorum.Member, now time.Duration) { s = m.Status(now) })
 	return s
@@ -49,7 +49,8 @@ func (e *Embedded) serveStatus(w http.ResponseWriter, r *http.Request) {
 	number, _ := strconv.ParseUint(r.FormValue("number"), 10, 64)
 	run, _ := strconv.ParseUint(r.FormValue(runParameter), 10, 64)
 	if name := r.FormValue("name"); name != e.config.Name && e.urlOf(name) != "" {
-		// A replaced machine that boots again can still call, but nobody would call it back.
+		// Call the name's URL back, and admit only the process that answers there. A replaced machine that boots again can still
+		// call, but is no longer at that URL.
 		if there, err := e.fetchStatus(r.Context(), name, nil); err != nil || there.Run != run {
 			http.Error(w, fmt.Sprintf("it has %s at %s, and does not find this process there", name, e.urlOf(name)), http.StatusConflict)
 			return
@@ -90,7 +91,7 @@ func (e *Embedded) watchPeers(ctx context.Context) {
 	}
 }
 
-// watchPeer keeps the member's knowledge of a peer fresh, the more often while the member has no leader.
+// watchPeer polls one peer's status for the state machine. It polls more often while the member has no leader.
 func (e *Embedded) watchPeer(ctx context.Context, peer string) {
 	for ctx.Err() == nil && slices.Contains(e.peers(), peer) {
 		url := e.urlOf(peer)
@@ -113,7 +114,8 @@ func (e *Embedded) watchPeer(ctx context.Context, peer string) {
 	}
 }
 
-// register has all other voters admit this member in place of any earlier process, and then commit a write, one after the other. It returns the last.
+// register has every other voter admit this member in place of any earlier process, and then has each commit a write, one after
+// the other. It returns the last of them, whose log is then safe to copy (package quorum says why).
 func (e *Embedded) register(ctx context.Context, step quorum.Step) (source string, err error) {
 	self := step.Holders[e.config.Name]
 	registration := url.Values{"name": {e.config.Name}, "number": {fmt.Sprint(self.Number)}, runParameter: {fmt.Sprint(self.Run)}}
@@ -144,7 +146,8 @@ func (e *Embedded) serveCommit(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
 	defer cancel()
-	// A member may apply an entry while it is still saving it, but it has saved the first write when it applies the second.
+	// Two writes are needed. A member may apply an entry while it is still saving it, but it has saved the first write when it
+	// applies the second.
 	for range 2 {
 		if _, err := member.client.Put(ctx, Prefix+probeKey, e.config.Name); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -175,7 +178,8 @@ func (w impatientWriter) Write(b []byte) (n int, err error) {
 	return n, nil
 }
 
-// fetchImage allows the peer more time for its first byte, before which it reads its whole log.
+// fetchImage starts to read a peer's image. The peer has longer for the first byte than for later ones, since it first reads its
+// whole log.
 func (e *Embedded) fetchImage(ctx context.Context, peer string) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	watchdog := time.AfterFunc(requestTimeout, func() { cancel(fmt.Errorf("%s has stalled", peer)) })

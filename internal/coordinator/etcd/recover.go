@@ -47,7 +47,7 @@ func (e *Embedded) startAlone(ctx context.Context) error {
 	return e.enterRaft(quorum.Status{})
 }
 
-// takeSteps does what the member decides, until it has to stop.
+// takeSteps carries out the steps that the member's state machine decides on, until the member has to stop.
 func (e *Embedded) takeSteps(ctx context.Context) error {
 	if err := e.awaitDisk(ctx); err != nil {
 		return err
@@ -132,11 +132,13 @@ func (e *Embedded) open() error {
 		return err
 	}
 	if _, err := membershipOf(memberFolder(e.config.Dir).path("snap", "db"), e.config.Peers); errors.Is(err, errTooFewPeers) {
-		return errTooFewPeers // Otherwise the folder would pass for a damaged one, and two older folders could outvote it.
+		// Stop here. The folder would otherwise pass for a damaged one, and two older folders could outvote it.
+		return errTooFewPeers
 	}
 	log, generation := e.inspect()
 	if log.Committed && log.Cluster == "" {
-		return errNewerCluster // Otherwise the folder would pass for another cluster's, which an operator is told to empty.
+		// Stop here. The folder would otherwise pass for another cluster's, which an operator is told to empty.
+		return errNewerCluster
 	}
 	if log.Damage != "" {
 		e.config.Log.Warn("etcd's data is damaged, and will be replaced", "damage", log.Damage)
@@ -146,7 +148,8 @@ func (e *Embedded) open() error {
 	return nil
 }
 
-// inspect reads and checks the files of a member that is out of Raft. It also returns the generation of their term.
+// inspect reads and checks the files of a member that is out of Raft, and describes its log or the damage. It also returns the
+// generation of the Raft term in those files.
 func (e *Embedded) inspect() (_ quorum.Log, generation uint64) {
 	folder := memberFolder(e.config.Dir)
 	if folder.empty() {
@@ -170,7 +173,7 @@ func (e *Embedded) inspect() (_ quorum.Log, generation uint64) {
 	return found, quorum.GenerationOf(log.state.GetTerm())
 }
 
-// noteWrite adds what a row says to the description of a log.
+// noteWrite notes in the description of a log which cluster it belongs to, if the row is the one that creates a cluster.
 func (e *Embedded) noteWrite(log *quorum.Log, row Row, committed bool) {
 	if e.config.ClusterOf != nil && row.Key == e.config.ClusterKey && (committed || !log.Committed) {
 		log.Founding = quorum.Founding{Cluster: e.config.ClusterOf(row), Committed: committed}
@@ -225,7 +228,7 @@ func (e *Embedded) install() error {
 	return finishInstall(e.config.Dir)
 }
 
-// writeImage writes the member's database and then its log, so the log is at least as new as the database.
+// writeImage writes the member's image. It takes the database before the log, so that the log is at least as new as the database.
 func (e *Embedded) writeImage(w io.Writer) error {
 	log, size, database, err := e.openFiles()
 	if err != nil {
@@ -240,8 +243,8 @@ type databaseReader interface {
 	io.Closer
 }
 
-// openFiles holds the lock only to open them, so that a slow peer cannot keep this member from starting.
-// A start meanwhile is harmless, since the receiver checks what it gets.
+// openFiles reads the member's log and opens its database. It holds the lock only for that, so that a slow peer cannot keep this
+// member from starting. A start during the copy is harmless, since the receiver checks what it gets.
 func (e *Embedded) openFiles() (_ *raftLog, size int64, _ databaseReader, _ error) {
 	e.disk.RLock()
 	defer e.disk.RUnlock()

@@ -23,7 +23,8 @@ const (
 	roomTimeout = 5 * time.Minute
 )
 
-// keepRoom shrinks the member's database whenever that or a peer's is full. It also tells the member whether its disk has room for a copy.
+// keepRoom shrinks the member's database whenever any member's is full, until ctx ends. It also tells the state machine whether
+// the disk has room for a copy of the member's files.
 func (e *Embedded) keepRoom(ctx context.Context) {
 	for {
 		select {
@@ -72,7 +73,7 @@ func (o *External) keepCompacting(ctx context.Context, revision int64) {
 		case <-ctx.Done():
 			return
 		}
-		_, _ = o.client.Compact(ctx, revision) // somebody else may have gone further
+		_, _ = o.client.Compact(ctx, revision) // This fails if somebody else has compacted further, which does no harm.
 		if r, err := o.client.Get(ctx, o.prefix+probeKey); err == nil {
 			revision = r.Header.Revision
 		}
@@ -94,7 +95,8 @@ func makeRoom(ctx context.Context, client *clientv3.Client, defragment func(cont
 	if err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
 		return err
 	}
-	failure := defragment(ctx) // a member that is down must not keep the others from going on
+	// A failure does not end the work, since a member that is down must not keep the others from going on.
+	failure := defragment(ctx)
 	raised, err := client.AlarmList(ctx)
 	if err != nil {
 		return err

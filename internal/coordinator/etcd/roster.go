@@ -14,7 +14,7 @@ import (
 type Roster interface {
 	// Seats returns all coordinators by name, including removed coordinators. It is empty if only the flags say who they are.
 	Seats() []Seat
-	// CheckOrder says why Order would refuse an order.
+	// CheckOrder returns why Order would refuse an order, or nil.
 	CheckOrder(Order) error
 	// Order has the leader start a change. The change may fail, so the caller repeats the order until Seats shows it.
 	Order(Order) error
@@ -41,7 +41,7 @@ var ErrNotNow = quorum.ErrNotNow
 
 var errAlone = errors.New("a lone coordinator cannot be given others: found a cluster with three, and restore a backup")
 
-// flags are the places that a member is started with.
+// flags returns where the coordinators are, according to the flags that this one was started with.
 func (c *Config) flags() map[string]quorum.Place {
 	places := map[string]quorum.Place{}
 	for name, url := range c.Peers {
@@ -56,7 +56,7 @@ func (e *Embedded) Seats() (seats []Seat) {
 		return nil
 	}
 	own := e.status()
-	places := own.PlacesWith(e.config.flags()) // without an order that is yet to be carried out
+	places := own.PlacesWith(e.config.flags()) // These leave out an order that is yet to be carried out.
 	if !own.Running {
 		e.decide(func(m *quorum.Member, _ time.Duration) { places = m.Places() })
 	}

@@ -19,13 +19,15 @@ import (
 const (
 	echoPath  = "/gridline/echo"
 	echoBytes = 10_000 // more than a jumbo frame holds
-	// silentElections is how long a leader that steps aside is silent. A follower stands within two.
+	// silentElections is for how many election timeouts a leader that steps aside is silent. A follower stands for election
+	// within two.
 	silentElections = 3
 )
 
 var errNoEcho = errors.New("large packets do not pass between this member and a majority")
 
-// stepAsideIfStalled silences a member that still leads etcd, if that is what a failure calls for.
+// stepAsideIfStalled is called when a term has ended or could not begin. If the failure was a timeout and this member still leads
+// etcd, it pauses the member's Raft messages, so that another is elected.
 func (e *Embedded) stepAsideIfStalled(ctx context.Context, member *running, failure error) {
 	stalled := errors.Is(failure, errNoEcho) || errors.Is(failure, context.DeadlineExceeded) ||
 		errors.Is(failure, rpctypes.ErrTimeout) || errors.Is(failure, rpctypes.ErrTimeoutDueToConnectionLost)

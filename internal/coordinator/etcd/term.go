@@ -8,6 +8,15 @@
 // Raft assumes that a disk never loses writes. An embedded member does not: before every start it obtains a log that is
 // known to hold everything it ever acknowledged (package quorum). Every transaction also writes a digest of all rows, so a
 // damaged database is detected before it is used.
+//
+// # Words
+//
+//   - A member is one coordinator's embedded etcd. It is in Raft while etcd's server runs, and out of Raft while it compares or
+//     copies logs.
+//   - A run is a random id of one stay in Raft. Peers admit the requests of only one run of each member (fence.go).
+//   - A generation is a fresh start of the Raft log, which members agree on when they cannot simply join (package quorum).
+//   - An image is a copy of a member's log and database. It is staged, that is checked and written to a temporary folder, and
+//     then installed in place of the member's own files.
 package etcd
 
 import (
@@ -83,12 +92,12 @@ type limits struct{ rows, bytes int }
 
 // A Term is the right to write. Its methods must be called one at a time, except for Done and Resign.
 type Term struct {
-	Memory int // of the process, of which Load takes at most half; 0 for no limit
+	Memory int // the process's memory in bytes, of which Load takes at most half; 0 for no limit
 
 	client *clientv3.Client
 	prefix string
 	limits limits
-	fence  int64 // the revision at which this term wrote the leader key
+	fence  int64 // the revision at which this term wrote the leader key, which is its fencing token
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -96,7 +105,7 @@ type Term struct {
 	entryBytes int // a transaction is padded to one log entry for each entryBytes; 0 for no padding
 
 	hashes map[string]uint64
-	digest uint64 // the sum of the hashes
+	digest uint64 // the sum of the hashes of all rows
 }
 
 func newTerm(ctx context.Context, client *clientv3.Client, prefix string, l limits, fence int64) *Term {
@@ -132,7 +141,7 @@ func (t *Term) Resign() { t.cancel(errors.New("resigned")) }
 // MaxRowBytes is the size of the largest row that can be written.
 func (t *Term) MaxRowBytes() int { return t.limits.bytes }
 
-// Load reads every row. It must precede Commit.
+// Load reads every row, and returns ErrDamaged unless they match the stored digest. It must precede Commit.
 func (t *Term) Load() ([]Row, error) {
 	var rows []Row
 	bytes := 0
@@ -200,8 +209,8 @@ func (t *Term) Commit(rows []Row) error {
 	return nil
 }
 
-// pad follows a large transaction with small ones. etcd keeps a number of entries in memory, and reads a number
-// back when it starts, whatever their size. This makes those numbers limits on bytes too.
+// pad follows a large transaction with empty ones, one for each entryBytes. etcd keeps a fixed number of log entries in memory,
+// and reads a fixed number back when it starts, whatever their size. Padding makes those numbers limits on bytes too.
 func (t *Term) pad(size int) {
 	if t.entryBytes == 0 || size < t.entryBytes {
 		return
@@ -210,7 +219,7 @@ func (t *Term) pad(size int) {
 	defer cancel()
 	var puts sync.WaitGroup
 	for range size / t.entryBytes {
-		puts.Go(func() { _, _ = t.client.Put(ctx, t.prefix+probeKey, "") }) // if etcd is failing, so will the next transaction
+		puts.Go(func() { _, _ = t.client.Put(ctx, t.prefix+probeKey, "") }) // If etcd is failing, the next transaction will report it.
 	}
 	puts.Wait()
 }

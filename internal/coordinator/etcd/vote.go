@@ -14,7 +14,8 @@ import (
 // voteFile holds the highest generation of the log in which the member has voted.
 const voteFile = "generation"
 
-// savedVote is 0 if the file is lost or unreadable, which is a bad disk like any other.
+// savedVote returns the generation in voteFile. It is 0 if the file is lost or unreadable, which package quorum bears like any
+// other bad disk.
 func (e *Embedded) savedVote() uint64 {
 	text, _ := os.ReadFile(filepath.Join(e.config.Dir, voteFile))
 	if voted, err := strconv.ParseUint(string(text), 10, 32); err == nil {
@@ -31,7 +32,8 @@ func (e *Embedded) saveVote(generation uint64) error {
 	return disk.WriteFile(dir, voteFile, strconv.AppendUint(nil, generation, 10))
 }
 
-// probeDisk writes the file that saveVote begins with. It leaves the vote alone, since that may have been unreadable until now.
+// probeDisk tests whether a vote could be saved, by writing the temporary file that saveVote would. It leaves the vote itself
+// alone, since that may have been unreadable until now.
 func (e *Embedded) probeDisk() error {
 	dir, err := disk.OS(e.config.Dir)
 	if err != nil {

@@ -39,7 +39,8 @@ func membershipOf(path string, peers map[string]string) (found quorum.Membership
 	return found, err
 }
 
-// readMembership also checks etcd's own list of members, which the log's first entries make. That list is all there is until a generation has begun.
+// readMembership returns who votes, according to a database. Until a generation has begun, etcd's own list of members, which the
+// log's first entries make, is all there is. Afterwards that list must agree with the stored membership.
 func readMembership(tx *bbolt.Tx, applied uint64, peers map[string]string) (found quorum.Membership, _ error) {
 	members, err := readMembers(tx.Bucket(schema.Members.Name()))
 	if err != nil {
@@ -74,8 +75,8 @@ func readMembership(tx *bbolt.Tx, applied uint64, peers map[string]string) (foun
 	return found, nil
 }
 
-// writeMembership gives a staged database a generation's membership. If that has other voters, the log then starts after the last entry
-// that the database has applied, since Raft would take the voters from an earlier start.
+// writeMembership gives a staged database a new generation's membership. If the voters change, the log is cut to start after the
+// last entry that the database has applied, since Raft would otherwise take the old voters from its earlier start.
 func writeMembership(path string, log *raftLog, next quorum.Membership) error {
 	applied, state := appliedState(path)
 	done := int(applied - log.snapshot.GetIndex())

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// A station that knows its uplink leaves the plain form when a second's frames take longer than this.
+	// A group sends panes in place of plain frames if its writer's stated uplink would take longer than this for a second's plain
+	// frames.
 	slowUplink = 0.035 // seconds
 	// A group returns to a larger form of frame once its uplink has had room for that form for formHold.
 	formHold = 20 * time.Second

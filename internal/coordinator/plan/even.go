@@ -7,13 +7,16 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 )
 
-// This file chooses the stations that groups usually have, when stations come or go. Package epochs then moves the seats, by hand-overs.
+// This file chooses the usual members of the groups, when stations come or go. Package epochs then moves the seats, by
+// hand-overs.
 //
-// Each change lowers one sum: the squares of the stations' seats, and of the groups that they write. So the changes end, and none is undone.
+// It is a local search. Each change lowers one sum: of the squares of each station's seats, and of the groups that each writes.
+// So the changes come to an end, and none is undone.
 
 const (
-	perWriter = 4       // A writer does about that much of the work of another member.
-	unfit     = 1 << 20 // for each seat of a station that has left, or is too narrow for a hub
+	// the weight of the groups that a station writes, since a writer does about four times a member's work
+	perWriter = 4
+	unfit     = 1 << 20 // the cost of a seat on a station that has left, or is too narrow for a hub
 )
 
 // A census counts the usual seats.
@@ -43,7 +46,8 @@ func (c *census) cost(members []city.StationID) (cost int) {
 	return cost
 }
 
-// Even returns better usual members, the writer first, for a few groups that pass a test. Stations are as for Regroup, and only the available ones get new seats.
+// Even returns better usual members, the writer first, for a few of the groups that mayChange allows. stations is as for Regroup,
+// and only the available ones get new seats.
 func (p *Planner) Even(stations []city.StationID, available func(city.StationID) bool, mayChange func(city.GroupID) bool) map[city.GroupID][]city.StationID {
 	const mostAtOnce = 4
 	f, groups := p.survey(stations), slices.Sorted(maps.Keys(p.currentGroups()))
@@ -85,7 +89,9 @@ func (p *Planner) Places(stations []city.StationID) bool {
 	return p.places(p.survey(stations), stations)
 }
 
-// places is true too of a small city whose uplinks are all wide, once it has stations that the file lacks. Each shard then keeps a group of its own.
+// places reports whether the planner chooses the groups' usual members. It does if there are hubs, and in a data centre. It also
+// does in a small city whose uplinks are all wide, once that has stations which the file lacks. Each shard then keeps a group of
+// its own.
 func (p *Planner) places(f fleet, stations []city.StationID) bool {
 	if f.groups > 0 || p.settings.Mode == Off || len(f.hosts) < len(stations) {
 		return f.groups > 0
@@ -94,7 +100,8 @@ func (p *Planner) places(f fleet, stations []city.StationID) bool {
 		slices.ContainsFunc(p.ordered, func(g *group) bool { return p.view.Groups[g.id].Placed })
 }
 
-// leastCost returns a cost at which a group needs no search: none of its stations has more than any candidate.
+// leastCost returns a cost at or below which a group cannot be improved, since none of its stations has more seats than any
+// candidate would.
 func (c *census) leastCost(candidates []*site) int {
 	if len(candidates) == 0 {
 		return unfit * city.GroupSize * 2
@@ -106,8 +113,8 @@ func (c *census) leastCost(candidates []*site) int {
 	return fewest.cost(make([]city.StationID, city.GroupSize))
 }
 
-// betterMembers returns the best that differ from some in the writer, and in one member at most, or nil. They share no more machines or zones,
-// unless one of the old ones has to go.
+// betterMembers returns the cheapest members that differ from usual in who writes, and in at most one station, or nil if none is
+// cheaper. They must share no more machines or zones than the old ones, unless one of those has to go.
 func (p *Planner) betterMembers(usual []city.StationID, candidates []*site, c *census) (best []city.StationID) {
 	least, apart, nearest := c.cost(usual), p.topology.sharedFate(usual)/sharedZone, 0
 	mustChange := least >= unfit

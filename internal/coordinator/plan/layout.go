@@ -54,8 +54,8 @@ func (top *Topology) Outdated(l view.Layout, usable []view.Node, leaving func(me
 	return short && spares > 0 || min(len(usable)/2, len(top.shards)) > len(l.Territories) || !short && couldSeparate(l, usable)
 }
 
-// couldSeparate reports whether pairing the mergers anew would give pairs that share fewer
-// machines and zones than the layout's pairs. All the layout's mergers must be usable.
+// couldSeparate reports whether pairing the mergers anew would give pairs that share fewer machines and zones than the layout's
+// pairs. All the layout's mergers must be usable.
 func couldSeparate(l view.Layout, usable []view.Node) bool {
 	sites := map[string]*site{}
 	for _, n := range usable {
@@ -86,7 +86,8 @@ func pair(mergers []view.Node) (pairs [][]string) {
 
 func evenWeight(*site) float64 { return 1 }
 
-// divide reorders sites and cuts them into parts of about equal weight, always across the longer side. No part is empty.
+// divide reorders sites and cuts them into parts of about equal weight, by recursive bisection across the longer side. No part is
+// empty.
 func divide(sites []*site, parts int, weight func(*site) float64) [][]*site {
 	if parts <= 1 {
 		return [][]*site{sites}[:parts]

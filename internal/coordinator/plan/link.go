@@ -22,7 +22,7 @@ import (
 const (
 	linkTime = 0.5 // seconds
 
-	// About what a reading takes in a plain and in a compact frame, and an entry in a pane.
+	// About the bytes that a reading takes in a plain and in a compact frame, and that an entry takes in a pane.
 	plainBytes, compactBytes, entryBytes = 4.2, 1.0, 1.0
 
 	// While the groups have fewer than quietReadings a second each, the link is made ready for expectedReadings.

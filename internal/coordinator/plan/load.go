@@ -15,9 +15,11 @@ import (
 type resource int
 
 const (
-	cpu       resource = iota // cores
-	uplink                    // bytes a second
-	switching                 // punctual readings a second that a hub writes. If it dies, answers wait while its backup decodes the readings of the open seconds and sends them to the spare.
+	cpu    resource = iota // cores
+	uplink                 // bytes a second
+	// switching is the punctual readings a second that a hub writes. If the hub dies, answers wait while its backup decodes the
+	// readings of the open seconds and sends them to the spare.
+	switching
 	resources
 )
 
@@ -51,18 +53,19 @@ const (
 	// An extra heartbeat that comes within this time of another repeats its rates.
 	repeatedWithin = 400 * time.Millisecond
 	// A hub that has stalled for a moment catches up at twice its rate, which looks like the start of a surge. A slow switch does
-	// no harm while the hub lives, so it lends for that only after so many heartbeats above the mark.
+	// no harm while the hub lives. So a hub lends slots for the sake of switching only after switchingLasts heartbeats in a row
+	// above the high mark.
 	switchingLasts = 3
 )
 
-// A station is what the planner knows of one.
+// A station is what the planner knows of one station's load and limits.
 type station struct {
 	*site
 	groups []*group // of which it is a member
 
 	at           time.Duration // of its last heartbeat
 	reported     bool
-	hasLimits    bool // it has told this leader
+	hasLimits    bool // the station has told this leader its limits
 	work         work
 	use          [resources]float64 // as measured, or as it would be with no limit
 	limit        [resources]float64
@@ -138,7 +141,8 @@ func (s *station) noteLimits(load *wire.StationLoad, isHub bool) {
 	s.hasLimits = true
 }
 
-// record takes a heartbeat. best is the busiest station's coresPerCost, which fixed overhead distorts least.
+// record takes a heartbeat. best is the busiest station's coresPerCost, which fixed overhead distorts least, and which is used
+// for a station that is nearly idle.
 func (s *station) record(now time.Duration, load *wire.StationLoad, best float64) {
 	// Readings that admission control has shed cost almost nothing, and would look like a steep rise in very cheap readings.
 	w := work{received: float64(load.Received - load.RefusedUnread), replicated: float64(load.Replicated)}
@@ -182,7 +186,8 @@ func (s *station) predictGrowth(now time.Duration, received float64) {
 	}
 }
 
-// estimateDemand corrects the measured use of a station that cannot keep up.
+// estimateDemand raises the measured use of a station that cannot keep up, since use cannot exceed the limit although demand
+// does. refused is the fraction of readings that it has turned away.
 func (s *station) estimateDemand(refused float64) {
 	for _, r := range []resource{cpu, uplink} {
 		if s.use[r] >= saturated*s.limit[r] || refused > 0.01 && s.use[r] >= targetMark*s.limit[r] {
@@ -192,7 +197,7 @@ func (s *station) estimateDemand(refused float64) {
 	s.use[uplink] = max(s.use[uplink], s.work.cost(uplink)) // measured sending lags demand by at least a round
 }
 
-// A group is what the planner knows of one.
+// A group is what the planner knows of one group's load and loans.
 type group struct {
 	id      city.StationID
 	own     *station // its usual writer, which receives the readings of its cells unless it is a hub
@@ -204,10 +209,10 @@ type group struct {
 	cells    []wire.CellLoad
 	shards   []wire.ShardLoad
 	voters   int
-	draining bool // one of its members is
+	draining bool // one of its members is being drained
 
 	held  map[grid.Cell]wire.CellLoad // cells, indexed when first needed
-	rates map[grid.Cell]float64       // of its own cells, whoever owns them; worked out when first needed
+	rates map[grid.Cell]float64       // the readings a second of its home cells, whoever owns their slots; worked out when first needed
 
 	cellsOut, cellsIn []grid.Cell // the cells with slots transferred from this group, and to it
 
@@ -215,7 +220,7 @@ type group struct {
 	returnedAt time.Duration // when slots last came back to it
 	hold       time.Duration // how long it must have spare capacity before slots come back
 
-	formNeededAt time.Duration // when its form of delivery was last no smaller than needed
+	formNeededAt time.Duration // when it last needed a form of delivery as small as its present one
 	entries      float64       // as in wire.LinkLoad
 }
 

@@ -17,8 +17,8 @@ type Mode string
 
 const (
 	Off       Mode = "off"
-	Fractions Mode = "fractions" // and compact frames, which are exact
-	Full      Mode = "full"      // also panes
+	Fractions Mode = "fractions" // loans, and compact frames, which are exact
+	Full      Mode = "full"      // those, and panes too
 )
 
 // Settings are the operator's choices.
@@ -27,7 +27,7 @@ type Settings struct {
 	ErrorBudget float64    // the part of each query's bound that stations may spend on panes
 	Form        *view.Form // if set, every group delivers in this form, whatever the mode
 
-	// RegroupAfter is for how long a load must last before shards move for it. Its default is for all but tests.
+	// RegroupAfter is for how long a load must last before shards move for it. Only tests change its default.
 	RegroupAfter time.Duration
 }
 
@@ -64,14 +64,14 @@ type Planner struct {
 
 	busiest *station // its coresPerCost is the best estimate for an idle station
 	queued  []*station
-	started time.Duration // at the first heartbeat
-	last    time.Duration // re-plan
+	started time.Duration // when the first heartbeat came
+	last    time.Duration // when Replan last ran
 
 	moving map[grid.Cell]*pendingMove
 	links  map[string]linkReport // by merger
 	shards shardRates
 
-	hasHubs bool // at the last survey
+	hasHubs bool // the cluster had hubs at the last survey
 }
 
 // NewPlanner returns a planner that reads v. Call ApplyView with a snapshot of v, and then with every change.
@@ -146,7 +146,8 @@ func (p *Planner) group(id city.StationID) *group {
 	return g
 }
 
-// RecordLoad takes a station's load, and keeps it.
+// RecordLoad takes the load in a station's heartbeat, and keeps a reference to it. It queues the station for Replan if that is
+// near a limit.
 func (p *Planner) RecordLoad(now time.Duration, id city.StationID, load *wire.StationLoad) {
 	s := p.station(id)
 	s.noteLimits(load, p.hasHubs)

@@ -35,7 +35,7 @@ type share struct {
 type pendingMove struct {
 	at       time.Duration // of the last move
 	rate     float64
-	received float64  // by the home station, when rate was measured
+	received float64  // the readings a second that the home's station received when rate was measured
 	sources  []*group // groups that may still report readings that the plan has moved away
 }
 
@@ -98,7 +98,7 @@ func (pr *proposal) home(cell grid.Cell) *group {
 	return pr.planner.group(pr.planner.view.Homes.Of(pr.planner.city.Shard(cell)).Newest())
 }
 
-// growth is the expected growth of a group's load. It is ignored while the group's station is nearly idle.
+// growth returns the factor by which a group's load is expected to grow. It is 1 while the group's station is nearly idle.
 func (pr *proposal) growth(g *group) float64 {
 	s := g.own
 	if s.growth > 1 && s.fresh(pr.now) && s.fullest() > preferredMark {

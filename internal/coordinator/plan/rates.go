@@ -8,8 +8,8 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 )
 
-// Loans take a surge within seconds, and give it back. Shards move only for a load that lasts, so a shard's rate is the least
-// of its means over three periods. A period is long enough to even out a supplier that sends a minute's readings at once.
+// Loans take a surge within seconds, and give it back. Shards move only for a load that lasts, so a shard's rate is the least of
+// its means over three periods. A period is long enough to even out a feed that sends a minute's readings at once.
 
 const (
 	defaultRegroupAfter = 3 * time.Minute
@@ -18,8 +18,8 @@ const (
 
 // shardRates averages each shard's readings a second, over the last few periods.
 type shardRates struct {
-	began   time.Duration // the present period
-	samples int           // in it
+	began   time.Duration // when the present period began
+	samples int           // how many samples it has
 	sums    map[city.ShardID]float64
 	means   []map[city.ShardID]float64 // of the last periods, oldest first
 }
@@ -35,7 +35,7 @@ func (p *Planner) sampleShards(now time.Duration) {
 	r.samples++
 	for _, g := range p.ordered {
 		for _, load := range g.shards {
-			if g.fresh(now) && p.view.Homes.Of(load.Shard).Newest() == g.id { // A stolen station may report anything.
+			if g.fresh(now) && p.view.Homes.Of(load.Shard).Newest() == g.id { // Only a shard's own home is believed, since a stolen station may report anything.
 				r.sums[load.Shard] += float64(max(0, load.Readings))
 			}
 		}
@@ -57,7 +57,7 @@ func (p *Planner) sampleShards(now time.Duration) {
 	r.means = slices.Delete(r.means, 0, max(0, len(r.means)-ratePeriods))
 }
 
-// lasts reports whether the rates are of all periods.
+// lasts reports whether the rates have been measured for all ratePeriods, so that they show a lasting load.
 func (r *shardRates) lasts() bool { return len(r.means) == ratePeriods }
 
 // of returns a shard's readings a second, as far as they are known.

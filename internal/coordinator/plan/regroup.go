@@ -19,24 +19,26 @@ const (
 	hubUplink = 200e6 / 8
 	// A hub is planned for hubReadings readings a second, or for fewer if its frames would then take over hubFrameTime seconds to send.
 	hubReadings, hubFrameTime = 100_000, 0.01
-	// It lends slots as it nears this many, though it could bear more, so that its death delays answers no longer than a station's would.
+	// A hub lends slots as it nears mostHubReadings a second, though it could bear more, so that its death delays answers no
+	// longer than an ordinary station's would.
 	mostHubReadings = 3 * hubReadings
-	// However quiet the shards are, a hub has no more on average, since all their answers wait when it fails.
+	// However quiet the shards are, hubs have on average at most shardsPerHub of them, since all those shards' answers wait when
+	// a hub fails.
 	shardsPerHub = 16
-	// With fewer hubs, a surge would have too few groups to borrow it.
+	// There are at least leastHubs hubs. With fewer, a surge would have too few groups to borrow it.
 	leastHubs = 12
 
-	// The gaps that keep the groups from flapping. Their number changes when it is wrong by these factors.
+	// The number of hubs changes only when it is too high or too low by these factors, which keeps it from flapping.
 	tooManyHubs, tooFewHubs = 1.5, 1.25
-	// Shards are evened out when the busiest group has this many times a hub's readings, or in a data centre busyInCentre,
-	// and would be left with no more than worthwhile of what it has.
+	// Shards are evened out when the busiest group has busyHub times a hub's planned readings, or in a data centre busyInCentre
+	// readings a second, and the busiest would then have no more than the fraction worthwhile of that.
 	busyHub, busyInCentre, worthwhile = 1.5, 20_000, 0.7
 )
 
 // A Grouping is the groups that should have the shards.
 type Grouping struct {
 	Groups []WantedGroup
-	Placed bool // as in view.Group
+	Placed bool // the planner chooses these groups' usual members, as in view.Group
 	Reason string
 }
 
@@ -45,7 +47,7 @@ type WantedGroup struct {
 	ID     city.GroupID
 	Shards []city.ShardID // in order
 	New    bool           // it has no members yet
-	Writer city.StationID // of a new one
+	Writer city.StationID // the station that is to write a new group
 }
 
 // A fleet is the stations that may have seats, and how many groups suit them.
@@ -55,6 +57,7 @@ type fleet struct {
 	busy   float64 // the readings a second above which a group is worth relieving
 }
 
+// hubCapacity returns the readings a second that a station would be planned for as a hub, or 0 if it cannot be one.
 func (p *Planner) hubCapacity(id city.StationID) float64 {
 	width, cores := math.Inf(1), 1.0
 	if s := p.station(id); s.hasLimits {
@@ -69,7 +72,8 @@ func (p *Planner) hubCapacity(id city.StationID) float64 {
 	return min(hubReadings, width*hubFrameTime/plainBytes)
 }
 
-// survey takes the stations that are listed and stay, whether or not they are up, so that an outage changes no group.
+// survey works out which stations can be hubs, and how many groups there should be. It is given all the stations that are listed
+// and are not leaving, whether or not they are up, so that an outage changes no group.
 func (p *Planner) survey(stations []city.StationID) (f fleet) {
 	capacity, shards := float64(hubReadings), p.topology.shards
 	for _, id := range slices.Sorted(slices.Values(stations)) {
@@ -84,7 +88,7 @@ func (p *Planner) survey(stations []city.StationID) (f fleet) {
 	switch {
 	case p.city.InDataCentre():
 		f.groups, f.busy = min(len(f.hosts), len(shards)), busyInCentre
-	case p.settings.Mode == Off || p.city.CentreMbit > 0: // Packing all its frames would delay a hub's answers.
+	case p.settings.Mode == Off || p.city.CentreMbit > 0: // No hubs. Behind a link of stated width frames are packed, and packing all of a hub's would delay its answers.
 	case hasHubs && needed < len(shards) && 2*len(f.hosts) >= needed && len(f.hosts) >= city.GroupSize:
 		f.groups = min(needed, max(len(f.hosts), active))
 		if float64(active) < tooManyHubs*float64(f.groups) && float64(f.groups) < tooFewHubs*float64(active) {
@@ -123,8 +127,8 @@ func (p *Planner) FirstGroups(present []city.StationID) (groups []WantedGroup, s
 	return groups, p.topology.NewSeating(writers).seatEach()
 }
 
-// Regroup is called once a second, with the stations that may have seats. It returns other groups than the view's if those would do much better.
-// Steady says for how long the stations have been the same, with no shard moving.
+// Regroup is called once a second, with the stations that may have seats. It returns a new grouping if that would do much better
+// than the view's, and otherwise nil. steady says for how long the stations have been the same, with no shard moving.
 func (p *Planner) Regroup(now time.Duration, stations []city.StationID, steady time.Duration) *Grouping {
 	p.sampleShards(now)
 	f, current, patience := p.survey(stations), p.currentGroups(), p.settings.regroupAfter()
@@ -148,7 +152,8 @@ func (p *Planner) Regroup(now time.Duration, stations []city.StationID, steady t
 	return nil
 }
 
-// divide cuts the shards into parts with about as many readings. Quiet ones count too, since they may wake.
+// divide cuts the shards into parts with about equally many readings. Quiet shards count for a little too, since they may become
+// busy.
 func (p *Planner) divide(parts int) [][]*site {
 	shards := slices.Clone(p.topology.shards)
 	least := 1 + total(shards, p.shards.of)/float64(len(shards))/5

@@ -8,6 +8,15 @@
 //   - what fraction of a hot cell each station processes, and how much error it may spend (planner.go).
 //
 // Correctness depends on none of these. A wrong or stale decision can delay an answer, but cannot change a count.
+//
+// # Words
+//
+//   - A transfer is the plan's advice for a loan: some slots of a cell, and the group that should borrow them, which is their
+//     destination.
+//   - A mark is a fraction of a station's limit at which the planner acts, and has nothing to do with the mark of a log.
+//   - A share is the slots of one cell that one group has under the plan.
+//   - A group's leader is its writer, and its usual members are the stations that have its seats when all is well.
+//   - A delivery is the form in which a group sends its frames to the mergers.
 package plan
 
 import (
@@ -57,7 +66,7 @@ func NewTopology(c *city.City) *Topology {
 			top.mapped, top.sites[s.ID] = append(top.mapped, at), at
 		}
 	}
-	// In a small city most stations are near each other, and only the nearest can be avoided.
+	// In a small city most stations are near each other, so fewer count as neighbours, or they could not be avoided.
 	count := min(radioNeighbours, len(top.mapped)/4)
 	for _, s := range top.mapped {
 		for _, id := range c.Nearest(s.id, count) {
@@ -78,7 +87,7 @@ func (top *Topology) site(id city.StationID) *site {
 	return s
 }
 
-// Mapped reports whether a station is in the city file.
+// Mapped reports whether the city file gives a station a position.
 func (top *Topology) Mapped(id city.StationID) bool {
 	return top.sites[id] != nil && top.sites[id].radiusSquared >= 0
 }

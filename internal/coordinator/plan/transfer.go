@@ -104,7 +104,8 @@ func btoi(b bool) int {
 	return 0
 }
 
-// recordTransferOut doubles a group's hold if its slots had only just returned, and resets it after a long quiet time.
+// recordTransferOut doubles a group's hold, the time before lent slots come back, if they had only just come back. It resets the
+// hold after a long quiet time.
 func (pr *proposal) recordTransferOut(g *group) {
 	if pr.now-g.returnedAt < 2*g.hold {
 		g.hold = min(2*g.hold, maxHold)
@@ -147,7 +148,8 @@ func (pr *proposal) assign(from *group, need, ceiling float64, anywhere bool) []
 	return chosen
 }
 
-// candidates returns the best few groups that have room, and how much, best first. Unless anywhere is set, they are of the same territory.
+// candidates returns the best few groups that have room, and how much, best first. Unless anywhere is set, they are in the same
+// territory as from.
 func (pr *proposal) candidates(from *group, need, ceiling float64, anywhere bool) []assignment {
 	const few = 4 * maxDestinations
 	var best []assignment
@@ -264,6 +266,7 @@ func (pr *proposal) transfers(home *group) (transfers []share) {
 	return transfers
 }
 
+// roomAtHome returns how many readings a second a home can take back before one of its members reaches the low mark.
 func (pr *proposal) roomAtHome(home *group) float64 {
 	room := math.Inf(1)
 	for _, m := range home.members {

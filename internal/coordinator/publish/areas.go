@@ -17,13 +17,14 @@ type mergerAreas struct {
 	env   node.Env
 	state *state.State
 
-	homes    map[city.StationID]grid.Box // of each home's cells; nil until they have been worked out
+	homes    map[city.StationID]grid.Box // the box of each shard's cells; nil until they have been worked out
 	started  bool
 	byMerger map[string]grid.Box
 	layouts  int64 // the revision of the layouts in byMerger
 }
 
-// reachOf is of, but endless where that is at the city's edge, because a query outside the city still needs a merger to answer it.
+// reachOf returns the box of the queries that a merger is sent. That is the box of its territories, extended without end wherever
+// it touches the city's edge, because a query outside the city still needs a merger to answer it.
 func (a *mergerAreas) reachOf(merger string) grid.Box {
 	box, edge, all := a.of(merger), a.state.View.City.Grid.Box, state.Everywhere
 	least, most := edge.Clamp(all.Min), edge.Clamp(all.Max)
@@ -44,7 +45,7 @@ func (a *mergerAreas) reachOf(merger string) grid.Box {
 
 func (a *mergerAreas) preparing() bool { return a.started && a.homes == nil }
 
-// of returns the box in which a merger needs the queries. It may be larger than necessary.
+// of returns the bounding box of a merger's territories. Until the shards' boxes are known, it is everywhere.
 func (a *mergerAreas) of(merger string) grid.Box {
 	if a.homes == nil {
 		return state.Everywhere

@@ -8,10 +8,14 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
+// A large city's file is too big for the leader to send to every station that starts. So the leader refers each station to one of
+// its mergers, which has the file already.
+
 // referFor is how long a station is left to get the city file from its mergers, before the leader sends that itself.
 const referFor = 3500 * time.Millisecond
 
-// referToMerger tells a station which merger to ask for a large city file. It reports whether the station may yet get it that way.
+// referToMerger tells a station which merger to ask for a large city file, another at each try. It reports whether the station
+// may yet get the file that way.
 func (p *Publisher) referToMerger(now node.Now, m *recipient) (referred bool) {
 	d := &m.delivery
 	d.referredAt = cmp.Or(d.referredAt, now.Mono)
@@ -26,5 +30,5 @@ func (p *Publisher) referToMerger(now node.Now, m *recipient) (referred bool) {
 			return p.transmit(now, m, wire.EncodeOnce(&wire.ViewUpdate{Leading: true, CityFrom: &merger.Node}))
 		}
 	}
-	return len(mergers) > 0 // they may be starting too
+	return len(mergers) > 0 // No merger has the file yet, but they may be starting too.
 }

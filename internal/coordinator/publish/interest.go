@@ -12,16 +12,16 @@ import (
 )
 
 // In a large city each station is sent only the rows that concern it:
-//
-//   - its homes: its own groups, those that have transferred slots to them, and its nearest neighbours' groups;
+//   - its homes: its own groups, those that have lent slots to them, and its nearest neighbours' groups;
 //   - the plan for its homes' cells, and their mergers;
-//   - the destinations of its own and its neighbours' groups;
+//   - the destinations of its own and its neighbours' groups, which are the groups that they have lent slots to;
 //   - the nodes that all those groups name, the coordinators, and the tokens.
 //
-// A shard brings the groups that have been its home, and one of its own groups brings their shards. All stations are sent all homes.
-// Every update also names the banned stations, since any station can send to any other.
+// A shard brings the groups that have been its home, and one of the station's own groups brings their shards. The rows that say
+// where each shard's home is go to all stations. Every update also names the banned stations, since any station can send to any
+// other.
 //
-// The set follows from the view alone, and no group or station ever leaves it. A row enters it only through a change of another
+// This set follows from the view alone, and no group or station ever leaves it. A row enters it only through a change of another
 // row. So the stored revisions tell any leader what a station at a given revision lacks, and a new leader sends no full views.
 
 // interests is the state as a graph, in which the rows that concern a station are a few steps from its own.
@@ -35,8 +35,8 @@ type interests struct {
 	coordinators        []string
 	banned              []string
 	centreChanged       int64             // the last revision of any node but a station
-	scopes              [scopeKinds]scope // reused for each station
-	groupRows, nodeRows []byte            // likewise
+	scopes              [scopeKinds]scope // the result of the last walk, whose memory the next station's reuses
+	groupRows, nodeRows []byte            // buffers for an update's encoded rows, reused for each station
 }
 
 // A vertex is a station, and the shard and the group with the same id. Any of the three may be missing from the view.
@@ -49,8 +49,8 @@ type vertex struct {
 
 	names, namedBy        []edge // the stations that the group's row names, and the groups whose rows name the station
 	destinations, sources []edge
-	keepers, shards       []edge              // the groups that have ever been the shard's home, and the shards of which the group has
-	near                  []*vertex           // nil until needed
+	keepers, shards       []edge              // the groups that have ever been the shard's home, and the shards that the group has ever had
+	near                  []*vertex           // the station's nearest neighbours and itself; nil until needed
 	planned               map[grid.Cell]int64 // the revision at which the plan last changed, for cells of this home
 	mergers               []string
 
@@ -90,8 +90,8 @@ func (x *interests) verticesOf(ids []city.StationID) []*vertex {
 	return vertices
 }
 
-// catchUp adds the changes since its last call to the graph. It calls note for each station that they may concern, or returns
-// true if that is all.
+// catchUp adds the changes since its last call to the graph, and calls note for each station that they may concern. It reports
+// true if they may concern all stations.
 func (x *interests) catchUp(note func(*recipient)) (all bool) {
 	s, v := x.state, &x.state.View
 	noted := map[*vertex]bool{}
@@ -202,7 +202,7 @@ func (x *interests) addLayouts() {
 	}
 }
 
-// HomesOf returns the homes of a merger's territories in all layouts.
+// HomesOf returns the shards of a merger's territories, in all layouts.
 func HomesOf(v *view.View, merger string) (homes []city.StationID) {
 	for _, layout := range v.Layouts {
 		for _, t := range layout.Territories {

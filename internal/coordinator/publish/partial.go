@@ -12,7 +12,7 @@ import (
 // This file is the publisher's side of partial views. A commit queues only the stations that it concerns. The others are told
 // the new revision, with no rows, in the reply to their next heartbeat.
 
-// stationsPerPass bounds the time for which heartbeats wait.
+// stationsPerPass bounds the stations that one call sends to, and so the time for which heartbeats wait.
 const stationsPerPass = 128
 
 // partialViews is the stations that wait for an update of their own.

@@ -1,7 +1,11 @@
 // Package publish sends each node the changes to its view.
 //
-// Queries go in pieces (queries.go). Mergers get only the queries near their territories (areas.go). In a large city, stations
-// get only the rows that concern them (interest.go, scope.go, partial.go).
+// Queries go in pieces, ahead of the update that needs them (queries.go). Mergers get only the queries near their territories
+// (areas.go). In a large city, stations have partial views, with only the rows that concern them (interest.go, scope.go,
+// partial.go).
+//
+// No update is acknowledged. Each heartbeat says which revision its node has, and the publisher sends again from there if that is
+// less than it should be by now.
 package publish
 
 import (
@@ -17,7 +21,8 @@ import (
 )
 
 const (
-	// An update with largeRows rows is encoded and compressed in the background. An update of largeBytes counts as large.
+	// An update with at least largeRows rows is encoded and compressed in the background. An update of at least largeBytes counts
+	// as large.
 	largeRows  = 64
 	largeBytes = 32 << 10
 	// Limits on the large updates that are in flight at once.
@@ -44,24 +49,25 @@ type delivery struct {
 	expectAt  time.Duration
 	lastSent  time.Duration
 
-	staged, expectedStaged wire.QueryTransfer // as sent and expected, for the pieces that go ahead of the next update
+	// the pieces of queries that have been sent ahead of the next update, and those that it should report
+	staged, expectedStaged wire.QueryTransfer
 
-	stale      bool          // of a partial view: rows that concern it may have changed after sent
+	stale      bool          // for a partial view: rows that concern the station may have changed after the revision sent
 	hasCluster bool          // it has the cluster's row, so a partial snapshot is enough
-	referredAt time.Duration // since when it has been waiting for the cluster's row
+	referredAt time.Duration // since when it has been told to get the city file from a merger
 }
 
 // A recipient is a node with the publisher's state for it.
 type recipient struct {
 	*nodes.Member
 	delivery delivery
-	follows  int  // of a station with a partial view: the number of groups that have it as a follower
-	queued   bool // it waits for an update of that view
+	follows  int  // for a station with a partial view: how many groups have it as a follower
+	queued   bool // the station is in the queue for an update of its partial view
 }
 
 type recipients map[*nodes.Member]*recipient
 
-// of returns nil only for nil.
+// of returns a member's recipient, which it makes if need be. It returns nil if m is nil.
 func (r recipients) of(m *nodes.Member) *recipient {
 	if m != nil && r[m] == nil {
 		r[m] = &recipient{Member: m}
@@ -93,7 +99,7 @@ func New(env node.Env, s *state.State, r *nodes.Registry) *Publisher {
 	}
 }
 
-// Disconnect forgets what was sent to a node. Nothing more is, until its next heartbeat is replied to.
+// Disconnect forgets what was sent to a node. Nothing more is sent to it until its next heartbeat.
 func (p *Publisher) Disconnect(name string) {
 	if m := p.recipients.of(p.registry.ByName[name]); m != nil {
 		m.delivery.connected = false
@@ -118,7 +124,7 @@ type cacheKey struct {
 // An encodedUpdate is a view update that is ready to send.
 type encodedUpdate struct {
 	revision  int64
-	needs     *wire.QueryTransfer // nil if no query has changed
+	needs     *wire.QueryTransfer // the pieces of queries that must go ahead of it; nil if no query has changed
 	message   wire.Encoded        // nil while it is being encoded
 	encodedAt time.Duration
 }
@@ -155,7 +161,7 @@ func (p *Publisher) Reply(now node.Now, to *nodes.Member, r *wire.Heartbeat) {
 	a, hasView := audienceOf[m.Role]
 	behind := hasView && r.Revision < p.state.Newest(a)
 	if p.isPartial(m) {
-		behind = false // the update is reply enough
+		behind = false // The update that follows is reply enough.
 		if m.delivery.stale || m.delivery.sent < p.state.PartialNewest() {
 			p.enqueue(m)
 		}
@@ -230,6 +236,7 @@ func (p *Publisher) broadcast(now node.Now, a state.Audience, newest int64) {
 	p.broadcasts[a] = broadcast{revision: newest, behind: behind, notBefore: now.Mono + gap}
 }
 
+// send sends a node its update, after the pieces of queries that it needs. It reports false if the update has to wait.
 func (p *Publisher) send(now node.Now, m *recipient, a state.Audience, newest int64) bool {
 	if staged := m.delivery.staged; staged.Through == staged.Since && p.env.Queued(m.Name) > backlogBytes {
 		return false
@@ -261,6 +268,7 @@ func (p *Publisher) transmit(now node.Now, m *recipient, message wire.Encoded) b
 	return true
 }
 
+// roomFor reports whether a further large update fits within the limits on those in flight. One always does.
 func (p *Publisher) roomFor(bytes int) bool {
 	for _, t := range p.inFlight {
 		bytes += t.bytes

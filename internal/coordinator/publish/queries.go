@@ -10,13 +10,13 @@ import (
 )
 
 const (
-	// piecesPerPass bounds the time for which heartbeats wait.
+	// piecesPerPass bounds the pieces that one call sends to a node, and so the time for which heartbeats wait.
 	piecesPerPass = 4
 	// Pieces are sent to a node until this much is queued for it.
 	pieceBacklogBytes = 4 << 20
 )
 
-// sendQueries sends a node some of the pieces that must go ahead of an update, and reports whether that was all.
+// sendQueries sends a node some of the pieces that must go ahead of an update. It reports whether all have now been sent.
 func (p *Publisher) sendQueries(now node.Now, m *recipient, a state.Audience, u *encodedUpdate) (all bool) {
 	staged := &m.delivery.staged
 	if staged.Since != u.needs.Since || staged.Began < max(1, u.needs.Began, p.state.OldestBase(a)) {
@@ -26,7 +26,7 @@ func (p *Publisher) sendQueries(now node.Now, m *recipient, a state.Audience, u 
 	if a == state.Mergers {
 		selection.Area = new(p.areas.reachOf(m.Name))
 		if staged.Since == 0 && p.areas.preparing() {
-			return false // or every merger would be sent every query
+			return false // Wait for the shards' boxes, or every merger would be sent every query.
 		}
 	}
 	for n := 0; staged.Through < u.needs.Through; n++ {
@@ -37,7 +37,7 @@ func (p *Publisher) sendQueries(now node.Now, m *recipient, a state.Audience, u 
 		piece.Changes.Pages, piece.Through = p.state.Queries.Piece(selection, piece.After)
 		message := &wire.ViewUpdate{Leading: true, Piece: piece}
 		if piece.After == 0 && a == state.Mergers && p.state.View.Partial() {
-			message.Cluster = &p.state.View.Cluster // for it to pass on to stations meanwhile
+			message.Cluster = &p.state.View.Cluster // The merger can then give stations the city file while its queries are still coming.
 		}
 		if !p.env.Send(m.Name, message) {
 			m.delivery.connected = false // until its next heartbeat
@@ -48,7 +48,7 @@ func (p *Publisher) sendQueries(now node.Now, m *recipient, a state.Audience, u 
 	return true
 }
 
-// lostPiece reports whether a node has less than it should by now of the transfer that is under way.
+// lostPiece reports whether a node that says it has some pieces of the current transfer should have more by now.
 func (d *delivery) lostPiece(has wire.QueryTransfer) bool {
 	due := d.expectedStaged
 	return due.Through > due.Since && due.Continues(d.staged) && (!has.Continues(due) || has.Through < due.Through)

@@ -18,13 +18,15 @@ const (
 	scopeKinds
 )
 
-// A scope is the vertices that concern a station in one way. It marks them, which is several times faster than a map.
+// A scope is the vertices that concern a station in one way: as homes, as groups, or as stations. It records its members by
+// marking them, which is several times faster than a map.
 type scope struct {
 	kind, walk int
 	vertices   []*vertex
 }
 
-// A mark says that a walk has reached a vertex, and since which revision at the latest there has been a way to it.
+// A mark says which walk has last reached a vertex, and the revision since which the vertex has concerned that walk's station, at
+// the latest.
 type mark struct {
 	walk  int
 	since int64
@@ -118,8 +120,9 @@ func encoded[K comparable, V any](cache *[]byte, rows map[K]V, key K) []byte {
 	return *cache
 }
 
-// update is State.update for one station with a partial view. The cluster's row goes without the city file, which is large and never changes.
-// The result is valid until the next call.
+// update is state.State.Update for one station with a partial view. A row is sent if it has changed after since, or has only come
+// to concern the station after since. The cluster's row goes without the city file, which is large and never changes. The result
+// is valid until the next call.
 func (x *interests) update(m *recipient, since int64) *view.Update {
 	s, v := x.state, &x.state.View
 	x.walk(x.vertex(m.Station))

@@ -36,7 +36,7 @@ func (l *Log) NewBatch(revision int64) *Batch {
 // Touches reports whether a query is put or dropped.
 func (b *Batch) Touches(id string) bool { return b.put[id] != nil || b.dropped[id] }
 
-// Get is Log.Get.
+// Get is like Log.Get, as of after the batch.
 func (b *Batch) Get(id string) *view.Query {
 	if b.Touches(id) {
 		return b.put[id]
@@ -44,7 +44,7 @@ func (b *Batch) Get(id string) *view.Query {
 	return b.log.Get(id)
 }
 
-// Peek is Log.Peek.
+// Peek is like Log.Peek, as of after the batch.
 func (b *Batch) Peek(id string) *view.Query {
 	if b.Touches(id) {
 		return b.put[id]
@@ -102,14 +102,16 @@ func (b *Batch) Empty() bool {
 	return len(b.put)+len(b.dropped)+len(b.rewrites) == 0 && b.Horizon == b.log.horizon
 }
 
-// Rows packs the batch, and returns what the store must write, in order. It may run beside any method of the log but Apply.
+// Rows packs the batch, and returns what the store must write, in order. It may run in the background, beside any method of the
+// log except Apply.
 func (b *Batch) Rows() []etcd.Row {
 	rows := b.log.leftOver.rows()
 	for i := range b.rewrites {
 		rows = append(rows, b.rewrites[i].rows()...)
 	}
 	var changes []Change
-	for _, id := range slices.Sorted(maps.Keys(b.put)) { // ahead of the tombstones, so that no query ends without its row
+	// Deleted rows go ahead of the tombstones, so that a commit which is cut short deletes no query without leaving its row.
+	for _, id := range slices.Sorted(maps.Keys(b.put)) {
 		if view.IsDeletedRow(id) {
 			changes = append(changes, Change{b.revision, b.put[id]})
 		}
@@ -123,7 +125,9 @@ func (b *Batch) Rows() []etcd.Row {
 		if view.IsDeletedRow(q.ID) {
 			continue
 		}
-		if b.dropped[q.ID] { // They share a row, so that a commit which is cut short leaves one of the two queries.
+		// The tombstone and the new query share a segment, so that a commit which is cut short leaves either the old query or the
+		// new.
+		if b.dropped[q.ID] {
 			changes = append(changes, Change{b.revision, view.Tombstone(q.ID)})
 		}
 		changes = append(changes, Change{b.revision, q})

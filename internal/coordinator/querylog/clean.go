@@ -7,13 +7,14 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/etcd"
 )
 
-// A query's entry is dead once a later one has its id, and may then be removed at any time. A tombstone is needed for longer:
-// by nodes that are behind, and for as long as the entry that it overrides is stored. So the horizon passes a revision
-// only when every query that had died by then is gone from the store. A node that is behind the horizon gets a full view.
+// This file compacts the log. A query's entry is dead once a later entry has its id, and may then be removed at any time. A
+// tombstone is needed for longer: by nodes that are behind, and for as long as the entry that it overrides is stored, which would
+// otherwise come back to life. So the horizon passes a revision only when every query that had died by then is gone from the
+// store. A node that is behind the horizon gets a full view.
 
 const (
-	// KeptTombstones is the least number that is kept. A large log keeps one for every queriesPerTombstone,
-	// since moving the horizon may rewrite all of it.
+	// KeptTombstones is the least number of tombstones that are kept. A large log keeps one for every queriesPerTombstone
+	// queries, since moving the horizon may rewrite the whole log.
 	KeptTombstones      = 4096
 	queriesPerTombstone = 8
 
@@ -29,10 +30,11 @@ type rewrite struct {
 	new *segment // nil if all their entries are dead
 }
 
-// Clean adds to the batch some of the rewriting that is due.
+// Clean adds some of the compaction that is due to the batch. It rewrites segments that are mostly dead, are very small, or hold
+// back the horizon. Once none holds it back, the horizon moves.
 func (b *Batch) Clean() {
 	l := b.log
-	if len(l.leftOver.unsaved) > 0 { // a commit may write a row only once
+	if len(l.leftOver.unsaved) > 0 { // This commit writes those segments, and may write a row only once.
 		return
 	}
 	l.planPurge()
@@ -122,6 +124,7 @@ func (r *rewrite) rows() (rows []etcd.Row) {
 	return rows
 }
 
+// replace puts a committed rewrite's segment in the place of the old ones, and updates the index.
 func (l *Log) replace(r rewrite) {
 	for _, s := range r.old {
 		for i := range s.entries {
@@ -132,7 +135,7 @@ func (l *Log) replace(r rewrite) {
 	to := from + len(r.old)
 	if s := r.new; s != nil {
 		for i, q := range s.summaries {
-			// A tombstone stays when its id is used again, but is not the newest then.
+			// If the id has been used again, this entry is its old tombstone, and the index must keep the later entry.
 			if at := l.newest[q.id].segment.first; s.first <= at && at <= s.through {
 				l.newest[q.id] = place{s, i}
 			}

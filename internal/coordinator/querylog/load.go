@@ -12,8 +12,8 @@ import (
 // leftOver is the cleaning up that the first commit of a term must do, in the order of the fields.
 type leftOver struct {
 	replaced []string   // the keys of segments whose place another has taken
-	unsaved  []*segment // made of single rows
-	singles  []string   // the keys of the single rows
+	unsaved  []*segment // the segments that were made from an earlier release's rows of single queries
+	singles  []string   // the keys of those rows
 }
 
 func (o leftOver) rows() (rows []etcd.Row) {
@@ -29,7 +29,8 @@ func (o leftOver) rows() (rows []etcd.Row) {
 	return rows
 }
 
-// Load makes the log from the rows of its segments, any single rows, and the Horizon of the last commit.
+// Load makes the log from the rows of its segments, any single queries that an earlier release stored, and the Horizon of the
+// last commit.
 func Load(rows []etcd.Row, singles []Change, horizon int64) (*Log, error) {
 	const workers = 8
 	slices.SortFunc(rows, func(a, b etcd.Row) int { return strings.Compare(a.Key, b.Key) })

@@ -1,11 +1,19 @@
 // Package querylog is the queries as the coordinators store them: a log of changes, in packed segments.
 //
-// An entry of the log is a query, or the tombstone of one, with the revision that wrote it. The last entry with an id counts.
-// A commit appends segments, each of which is one row of the store and has up to some hundred entries. The leader keeps them
-// packed, with an index. So a new leader reads thousands of rows for a million queries, and sends a node the changes
-// since any revision by copying bytes (piece.go).
+// An entry of the log is a query, or the tombstone of one, with the revision that wrote it. The last entry with an id counts. A
+// commit appends segments, each of which is one row of the store and has up to some hundred entries. The leader keeps them
+// packed, with an index. So a new leader reads only thousands of rows for a million queries, and sends a node the changes since
+// any revision by copying bytes (piece.go).
 //
-// A commit may be cut short after any row, and the log is whole after each. Later commits remove dead entries (clean.go).
+// A commit may be cut short after any row, and the log is whole after each. Later commits compact the log (clean.go).
+//
+// # Words
+//
+//   - An entry is dead once it is no longer needed: a query that was replaced or deleted, or a tombstone that the horizon has
+//     passed.
+//   - The horizon is the revision up to which tombstones may be gone. A node whose view is older needs all the queries anew.
+//   - A deleted row is an entry, under a special id, for a deleted query whose last bins history has yet to store.
+//   - A query's text is its Name and Request, which only gateways need.
 package querylog
 
 import (
@@ -24,14 +32,14 @@ type Log struct {
 	last     int64 // the revision of the newest entry
 
 	usage       Usage
-	costs       map[string]int // by owner
+	costs       map[string]int // the total cost of each owner's queries
 	once        map[string]Dates
 	unconfirmed map[string]Dates
-	onNetworks  []string // the ids of those queries, and of their deleted rows
+	onNetworks  []string // the ids of the queries on networks, and of their deleted rows
 
 	horizon    int64 // the tombstones up to this revision are dead
-	tombstones int   // how many are not
-	purging    int64 // the next horizon
+	tombstones int   // how many tombstones are not dead
+	purging    int64 // the revision to which the horizon moves once the compaction for that is done
 	wholeFrom  int64 // the log has every entry that counted at this revision or a later one
 
 	leftOver leftOver
@@ -41,10 +49,10 @@ type Log struct {
 	queries  []*view.Query
 }
 
-// Usage is what some queries take, with the rows of deleted ones.
+// Usage is what some queries take, deleted rows included.
 type Usage struct {
 	Queries int
-	Deleted int // how many of the queries are
+	Deleted int // how many of Queries are deleted rows
 	Bytes   int // by control.Size
 	Kept    int // bytes at each gateway
 }
@@ -74,7 +82,7 @@ func (l *Log) MayHaveChanged(id string, revision int64) bool {
 	return l.horizon > revision || known && p.entry().revision > revision
 }
 
-// Dates are those fields of a query.
+// Dates are the fields of a query that say when it expires, or must be dated again.
 type Dates struct {
 	Created, Patience int64
 	FirstEnd          reading.Second
@@ -133,7 +141,7 @@ func (l *Log) append(s *segment) {
 	s.summaries = nil
 }
 
-// count adds a query to the totals once, or takes it out with -1.
+// count adds a query to the totals and the indexes if times is 1, and takes it out if times is -1.
 func (l *Log) count(q summary, times int) {
 	l.usage.add(q, times)
 	l.costs[q.owner] += times * q.cost
@@ -155,7 +163,8 @@ func (l *Log) count(q summary, times int) {
 	}
 }
 
-// must is for what has been read before, or was packed by this process. The store's digest guards against damage.
+// must is for decoding bytes that have been read before, or were packed by this process, and so cannot be malformed. The store's
+// digest guards against damage.
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)

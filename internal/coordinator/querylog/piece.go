@@ -15,13 +15,16 @@ const (
 
 // A Selection is the entries that a node needs in order to have the queries as of some revision.
 type Selection struct {
-	AsOf  int64 // at least WholeFrom
-	Began int64 // it has no query that was deleted up to this revision, which is at least the horizon
+	AsOf int64 // the revision whose queries the node is to have; at least WholeFrom
+	// Began says that the node has no query that was deleted up to this revision, and so needs no earlier tombstone. It is at
+	// least the horizon.
+	Began int64
 	// Area chooses the queries whose bounding boxes overlap it. They then come without text. With nil, all come whole.
 	Area *grid.Box
 }
 
-// Every tombstone is needed, since an id may be used again in a place that the node does not want.
+// has reports whether an entry is selected. Tombstones are selected whatever their area, since the query that the node has may be
+// an earlier one with that id, in another place.
 func (sel *Selection) has(e *entry) bool {
 	if e.tombstone {
 		return e.revision > sel.Began
@@ -29,15 +32,17 @@ func (sel *Selection) has(e *entry) bool {
 	return (sel.Area == nil || overlap(sel.Area, &e.box)) && (e.died == 0 || e.died > sel.AsOf)
 }
 
-// overlap is Box.Overlaps with one branch. Each of the four would be hard to predict, and every merger tests every query.
+// overlap is Box.Overlaps with one branch in place of four. Each of those would be hard to predict, and every query is tested for
+// every merger.
 func overlap(a, b *grid.Box) bool {
 	return (int64(a.Max.X)-int64(b.Min.X))|(int64(b.Max.X)-int64(a.Min.X))|(int64(a.Max.Y)-int64(b.Min.Y))|(int64(b.Max.Y)-int64(a.Min.Y)) >= 0
 }
 
-// WholeFrom is the oldest revision of this term as of which the queries are still known.
+// WholeFrom returns the oldest revision as of which the queries can still be listed. Compaction has removed entries that counted
+// before then.
 func (l *Log) WholeFrom() int64 { return l.wholeFrom }
 
-// Piece returns the selected entries of the next few commits after a revision, and the revision up to which that is all.
+// Piece returns the selected entries of the next few commits after a revision, and the revision through which it has looked.
 func (l *Log) Piece(sel Selection, after int64) (pages []querypack.Page, through int64) {
 	first := sort.Search(len(l.segments), func(i int) bool {
 		entries := l.segments[i].entries

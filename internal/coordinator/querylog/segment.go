@@ -25,9 +25,9 @@ const (
 	segmentBytes = 256 << 10
 )
 
-// A segment is some consecutive entries of the log. Only the marks of their deaths ever change.
+// A segment is some consecutive entries of the log. Once it is made, only its record of which entries are dead changes.
 type segment struct {
-	// It has taken the place of the segments with these numbers. A new one has a single number.
+	// A new segment has a single number. One that compaction has made covers the numbers of all the segments that it replaces.
 	first, through uint64
 
 	page    querypack.Page
@@ -35,9 +35,9 @@ type segment struct {
 	entries []entry
 
 	liveBytes, deadBytes int
-	firstDeath           int64 // the earliest at which one of its queries was deleted or replaced, or 0
+	firstDeath           int64 // the earliest revision at which one of its queries was deleted or replaced, or 0
 
-	summaries []summary // until it is in the index
+	summaries []summary // one for each entry, kept only until the segment is in the index
 }
 
 // An entry is what the log keeps unpacked about one change of a query.
@@ -59,7 +59,7 @@ type summary struct {
 }
 
 func summarize(q *view.Query, size int) summary {
-	if view.IsDeletedRow(q.ID) { // Its owner may spend its cost again at once.
+	if view.IsDeletedRow(q.ID) { // A deleted row has no owner and no cost, so that its owner can spend that again at once.
 		return summary{id: q.ID, size: size, kept: q.Kept, confirmed: true, deleted: true, onNetwork: q.Network != ""}
 	}
 	return summary{id: q.ID, owner: q.Owner, size: size, kept: q.Kept, cost: q.Cost, once: q.Once, confirmed: q.Confirmed, onNetwork: q.Network != "", dates: Dates{q.Created, q.Patience, q.FirstEnd}}
@@ -151,7 +151,7 @@ func (s *segment) row() etcd.Row {
 	return etcd.Row{Key: s.key(), Value: slices.Concat(must(cbor.Marshal(h)), s.page)}
 }
 
-// readSegment keeps the row's bytes.
+// readSegment decodes a segment's row, and keeps the row's bytes.
 func readSegment(row etcd.Row) (*segment, error) {
 	var h header
 	first, keyErr := strconv.ParseUint(strings.TrimPrefix(row.Key, Prefix), 16, 64)

@@ -8,23 +8,24 @@ import (
 	"time"
 )
 
-// etcd's leader starts each change of the membership. It leaves Raft and stands as the
-// candidate for a new generation, and its followers leave Raft after it.
+// This file decides when the set of voters should change: because a voter has long been down, another coordinator could vote, or
+// an operator has given an order. etcd's leader starts each change. It leaves Raft and stands as the candidate for a new
+// generation, and its followers leave Raft after it.
 
 // Waits before a change, in units of etcd's election timeout.
 const (
 	beforeShrinking = 8 // longer than a restart takes
 	beforeGrowing   = 2 // so that members which return together are admitted together
 	beforeAnOrder   = 1 // to hear the members at their new addresses
-	maxDoublings    = 7 // of beforeGrowing, while growth does not last
+	maxDoublings    = 7 // the most times that beforeGrowing is doubled, while a larger set keeps failing to last
 )
 
-// A change is what a leader would do, and since when.
+// A change is the set of voters that a leader would now choose, and since when it has been that set.
 type change struct {
 	voters  []string
 	since   time.Duration
-	growths int  // that it has started since the set was last at rest
-	started bool // it has left Raft for it, and has yet to stand
+	growths int  // how many times the leader has enlarged the set since that was last stable
+	started bool // the member has left Raft for the change, and has yet to stand
 }
 
 // Cramped tells the member whether its disk may lack the room for a copy of the log.
@@ -39,7 +40,8 @@ func (m *Member) company() []Status {
 	return all
 }
 
-// foreseenVoters returns the voters that a generation would have if it began now. A newcomer counts only if it hears the whole company.
+// foreseenVoters returns the voters that a generation would have if it began now. A coordinator without a vote counts only if it
+// hears all of the company.
 func (m *Member) foreseenVoters(company []Status) []string {
 	present := m.peersThat(func(peer Status) bool {
 		if slices.Contains(m.own.Voters, peer.Name) {
@@ -106,7 +108,7 @@ func (m *Member) CheckOrder(places map[string]Place) error {
 // ErrNotNow means that an order may be given again later.
 var ErrNotNow = errors.New("the coordinators cannot be changed just now: a majority must run together, with room on their disks for a copy of their data")
 
-// resolve returns the places that an order changes, as they are to be stored.
+// resolve checks an order, and returns the places that it changes, as they are to be stored.
 func (m *Member) resolve(order map[string]Place) (changed map[string]Place, _ error) {
 	places := m.own.PlacesWith(m.flags)
 	changed = map[string]Place{}

@@ -11,7 +11,7 @@ import (
 // A Founding says which cluster a log belongs to. It is zero until the log has the row that creates a cluster.
 type Founding struct {
 	Cluster   string
-	Committed bool // the row is known to be committed, so every log that is further on has it too
+	Committed bool // the row is known to be committed, so every log of this cluster that is further on has it too
 }
 
 // Founded notes that the member has applied the row that creates a cluster.
@@ -25,7 +25,7 @@ func (s *Status) disowns(other *Status) bool {
 		return false
 	case other.Committed || other.led():
 		return true
-	case s.Running: // its Last is from when it entered Raft
+	case s.Running: // The Last of a running member dates from when it entered Raft, so only generations can be compared.
 		return GenerationOf(other.Last.Term) > s.Generation
 	}
 	return other.Last.Compare(s.Last) > 0
@@ -33,7 +33,9 @@ func (s *Status) disowns(other *Status) bool {
 
 func unrelated(a, b *Status) bool { return a.disowns(b) || b.disowns(a) }
 
-// isStranger reports whether the member must take no notice of a peer, as of one that would found another cluster. If it knows no cluster itself, it does not choose between two.
+// isStranger reports whether the member must take no notice of a peer, since the peer's log belongs to another cluster, or the
+// peer would found one with other coordinators. If the member knows no cluster itself and its peers disagree, it does not choose
+// between them: both are strangers.
 func (m *Member) isStranger(peer *Status) bool {
 	disputes := func(name string) bool { return m.peers[name] != nil && unrelated(peer, m.peers[name]) }
 	return m.foundsAnother(peer) || unrelated(&m.own, peer) || !m.own.Committed && slices.ContainsFunc(m.names, disputes)

@@ -5,7 +5,9 @@ import (
 	"time"
 )
 
-// elect counts the member's votes if it is a candidate. It stands only if the peers that would vote are enough to win.
+// elect returns the next step towards a new generation, for a member that is out of Raft and cannot join. A candidate with enough
+// votes begins the generation. Otherwise the member stands, but only if the peers that would vote are enough to win. If they are
+// enough in number, and too many of their disks are bad, it raises the alarm.
 func (m *Member) elect(now time.Duration) Step {
 	answering := append(m.answering(), m.own)
 	sets := m.electorates(answering)
@@ -35,7 +37,8 @@ func (m *Member) elect(now time.Duration) Step {
 	return Step{}
 }
 
-// waitForVotes is how long a candidate that has won waits for the rest, who may be a moment behind. It is longer if the set depends on them.
+// waitForVotes returns how long a candidate that has enough votes waits for the rest, who may be a moment behind. It waits longer
+// if their votes would change the next set of voters.
 func (m *Member) waitForVotes(voters, answering []Status) time.Duration {
 	if slices.Equal(m.nextMembership(voters).Voters, m.nextMembership(answering).Voters) {
 		return m.election / 2
@@ -63,8 +66,8 @@ func (m *Member) areEnough(members []Status) bool {
 	return m.eachElectorate(members, func(set []string) bool { return countIn(set, members) >= needed(set) })
 }
 
-// suffice reports whether some members may begin a generation. The disks that are not known to be bad must share one with every majority.
-// Before a cluster has been created there is nothing to lose, and an empty disk is not bad.
+// suffice reports whether some members may begin a generation. They must be enough, and those whose disks are not known to be bad
+// must include one of every majority. Before a cluster has been created there is nothing to lose, and an empty disk is not bad.
 func (m *Member) suffice(members []Status) bool {
 	used := slices.ContainsFunc(members, func(s Status) bool { return s.Cluster != "" || s.Damage != "" })
 	withLogs := slices.DeleteFunc(slices.Clone(members), Status.lacksLog)
@@ -73,7 +76,8 @@ func (m *Member) suffice(members []Status) bool {
 	})
 }
 
-// eachElectorate reports whether each of some members' electorates passes a test, or has a majority among them that is sure of its logs.
+// eachElectorate reports whether every electorate of some members passes a test. An electorate need not pass if a majority of it
+// is among the members and is sure of its logs (stay.go).
 func (m *Member) eachElectorate(members []Status, passes func(set []string) bool) bool {
 	if len(members) == 0 {
 		return false
@@ -82,7 +86,8 @@ func (m *Member) eachElectorate(members []Status, passes func(set []string) bool
 	return !slices.ContainsFunc(m.electorates(members), func(set []string) bool { return countIn(set, group) < majority(set) && !passes(set) })
 }
 
-// stand picks a generation that no other member can pick, so of two that stand at once, one gets the other's vote.
+// stand returns the step by which the member becomes a candidate. It picks a generation above all that it has heard of, and one
+// that no other member can pick, as with Paxos ballots. So of two that stand at once, the lower votes for the higher.
 func (m *Member) stand(answering []Status, sets [][]string) Step {
 	var highest uint64
 	for _, s := range answering {
@@ -93,7 +98,8 @@ func (m *Member) stand(answering []Status, sets [][]string) Step {
 	return Step{Action: SaveVote, Generation: count*(highest/count+1) + rank, vote: m.own.Run, ballot: ballotOf(answering)}
 }
 
-// begin starts the generation that the member has won. If all disks are empty, Last is zero.
+// begin returns the step that starts the generation which the member has won, from the best log among its voters. If all their
+// disks are empty, the step's Last is zero.
 func (m *Member) begin(voters []Status) Step {
 	best := bestLog(voters)
 	holders := map[string]Incarnation{}

@@ -8,7 +8,7 @@ import (
 
 // Waits, in units of etcd's election timeout.
 const (
-	firstElection = 3  // etcd's first election after a start takes up to two
+	firstElection = 3  // for etcd's first election after a start, which takes up to two
 	lastChance    = 4  // for a majority that may be in Raft to elect a leader, once a peer could begin a generation with them
 	holdBack      = 2  // for a peer to stand, before a member whose last copy failed stands itself
 	minPatience   = 3  // for a vote to lead to a new generation. It doubles each time that this runs out, since a copy may be long.
@@ -20,7 +20,7 @@ const readsInACopy = 4
 
 // A Member makes one coordinator's decisions. Its methods must be called one at a time.
 type Member struct {
-	flags    map[string]Place // what it was started with
+	flags    map[string]Place // where the coordinators are, by the flags that it was started with
 	election time.Duration
 
 	newest Membership       // the newest membership that it has seen
@@ -35,10 +35,10 @@ type Member struct {
 	busy     bool               // a step is being taken
 	since    time.Duration      // when it last inspected its disk, voted or took a log
 	patience time.Duration
-	failed   bool          // its last attempt to take a log
+	failed   bool          // its last attempt to take a log has failed
 	alone    time.Duration // when it last had too few peers to stand with
 	ledUntil time.Duration // when it last knew of a leader
-	calledAt time.Duration // since when it has been awake without one, while a peer could begin a generation with it
+	calledAt time.Duration // since when it has run without a leader, while a waiting peer could begin a generation with it
 	ranAt    time.Duration // when it last looked for a step in Raft
 
 	obstacle obstacle
@@ -60,7 +60,8 @@ func (m *Member) Opened(now time.Duration, run uint64, log Log, generation uint6
 	m.noteLog(log)
 	m.own.Generation = max(m.own.Generation, generation)
 	m.busy, m.since, m.patience = false, now, minPatience*m.election
-	if len(m.own.EarlierRuns) > 0 { // or a large store would outlast the first votes
+	// The patience grows with the time that leaving Raft took, or copying a large store would outlast the first votes.
+	if len(m.own.EarlierRuns) > 0 {
 		m.patience = min(m.patience+readsInACopy*(now-m.ranAt), maxPatience*m.election/2)
 	}
 }
@@ -77,6 +78,7 @@ func (m *Member) isWaiting(now time.Duration) bool {
 	return !m.busy && !m.own.Running && (m.own.Vote == 0 || m.impatient(now))
 }
 
+// impatient reports whether the member has waited long enough for its last vote or copy to lead to a generation.
 func (m *Member) impatient(now time.Duration) bool { return now-m.since >= m.patience }
 
 // Hear notes the status that a peer gave at a URL.
@@ -101,7 +103,8 @@ func (m *Member) Miss(name string) {
 	}
 }
 
-// Register gives a name to a peer that is joining, if its number is higher than the holder's.
+// Register admits a joining peer under its name, if this member is in Raft, the peer is a voter, and its number is higher than
+// the present holder's. It reports whether the holder has changed.
 func (m *Member) Register(name string, joining Incarnation) (replaced bool) {
 	if !m.own.Running || !slices.Contains(m.own.Voters, name) || joining.Number <= max(m.own.Holders[name].Number, FirstTerm(m.own.Generation)) {
 		return false
@@ -140,7 +143,7 @@ func (m *Member) Done(now time.Duration, step Step, log Log, err error) {
 		m.own.Generation = max(m.own.Generation, GenerationOf(log.Last.Term))
 	}
 	if err != nil {
-		m.own.Vote = 0 // so that the others can try with another candidate
+		m.own.Vote = 0 // The vote is withdrawn, so that the others can try with another candidate.
 		m.obstacle = obstacle{text: lastStepFailed + err.Error()}
 		return
 	}
@@ -165,6 +168,7 @@ func (m *Member) Done(now time.Duration, step Step, log Log, err error) {
 // answering returns the statuses of the peers that answer and are no strangers, by name.
 func (m *Member) answering() []Status { return m.peersThat(func(Status) bool { return true }) }
 
+// peersThat returns the statuses of the peers that answer, are no strangers, and pass a test.
 func (m *Member) peersThat(test func(Status) bool) (peers []Status) {
 	for _, name := range m.names {
 		peer := m.peers[name]
@@ -185,8 +189,10 @@ func (m *Member) supersededAt(peer Status) bool {
 	return m.held != 0 && peer.Running && holder.Number > m.held && holder.Run != m.own.Run && !slices.Contains(m.own.EarlierRuns, holder.Run)
 }
 
-// whileRunning takes the member out of Raft when its generation is over, for a change, or when it can elect no leader and a peer could vote with it.
-// It stays while too few answer for a generation to begin. If a majority may still be in Raft, they get time for an election first, which is quicker.
+// whileRunning returns the step for a member that is in Raft. The member leaves when a peer has voted in a later generation, when
+// it leads and a change is due, or when it can elect no leader and a waiting peer could begin a generation with it. It stays
+// while too few answer for that. And if a majority may still be in Raft, they first get time for an ordinary election, which is
+// quicker.
 func (m *Member) whileRunning(now time.Duration, led, leads bool) Step {
 	m.own.Leaderless = !led
 	if led {
@@ -228,7 +234,8 @@ func (m *Member) leave() Step {
 
 func (m *Member) runsWith(peer Status) bool { return peer.Running && peer.admits(m.own) }
 
-// whileOut returns the first step that applies to a member that is out of Raft.
+// whileOut returns the step for a member that is out of Raft. In order of preference, it votes for a candidate, enters Raft or
+// copies the log of the generation that it has voted in, joins the running voters, or tries an election.
 func (m *Member) whileOut(now time.Duration) Step {
 	own := m.own
 	for _, peer := range m.answering() {
@@ -257,6 +264,8 @@ func (m *Member) whileOut(now time.Duration) Step {
 	return m.elect(now)
 }
 
+// join returns the step by which the member joins running peers, with an incarnation number above any that they have for its
+// name.
 func (m *Member) join(peers []Status) Step {
 	generation, holders := peers[0].Generation, map[string]Incarnation{}
 	number := FirstTerm(generation)

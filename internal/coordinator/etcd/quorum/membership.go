@@ -5,9 +5,11 @@ import (
 	"slices"
 )
 
-// The voters of a generation never change, so the set changes only when one begins. Its candidate writes the new set into the log, beside the former.
-// Nobody enters Raft in the new set before a majority of the former holds that log. So those who missed the change cannot begin a generation
-// from the former set: enough of that include a good disk with the new log. Until the new set is known to have run, a generation takes enough of both.
+// The voters of a generation never change, so the set changes only when a generation begins. The candidate writes the new set
+// into the log, beside the former set. Nobody enters Raft with the new set before a majority of the former set holds that log. So
+// members that missed the change cannot begin a generation from the former set: enough of that set always include a good disk
+// with the new log. Until the new set is known to have run, a further generation needs enough members of both sets, as in Raft's
+// joint consensus.
 
 // The least and the most voters.
 const (
@@ -31,7 +33,8 @@ type Place struct {
 	Left    []string `json:",omitempty"` // the URLs from which an operator has moved it
 }
 
-// PlacesWith adds a member's flags to the stored places. The flags stand, unless an operator's command has outdated them.
+// PlacesWith returns where the coordinators are, by the stored places and a member's flags. The flags win, unless an operator has
+// removed that coordinator, or moved it away from the flag's URL.
 func (s Membership) PlacesWith(flags map[string]Place) map[string]Place {
 	places := map[string]Place{}
 	maps.Copy(places, s.Places)
@@ -50,7 +53,8 @@ func (s Membership) sets() [][]string { return append(slices.Clip(s.Former), s.V
 // majority is how many of a set commit a write.
 func majority(set []string) int { return len(set)/2 + 1 }
 
-// needed is how many of a set include two of every majority, and so a good disk with each write: three of three or four, and four of five.
+// needed returns how many of a set are sure to include two of every majority, and so a good disk with each write. That is three
+// of three or four, and four of five.
 func needed(set []string) int {
 	return len(set) - majority(set) + 2
 }
@@ -68,7 +72,8 @@ func bestLog(members []Status) Status {
 	return slices.MaxFunc(members, func(a, b Status) int { return a.Last.Compare(b.Last) })
 }
 
-// electorates returns the sets of which some members must be enough in order to begin a generation. The last has the voters of their best log.
+// electorates returns the sets of voters that some members need enough of, in order to begin a generation. The last set is the
+// voters of their best log. Its former sets are needed too, unless that log's generation is known to have run.
 func (m *Member) electorates(members []Status) [][]string {
 	best := bestLog(members)
 	switch {
@@ -91,7 +96,8 @@ func (l Log) hasRun(members []Status) bool {
 	return l.Last.Term > FirstTerm(generation) || slices.ContainsFunc(members, entered)
 }
 
-// mayEnter reports whether the member is a voter of its log, and the former sets can no longer go on without that log.
+// mayEnter reports whether the member may enter Raft with its log. It must be one of the log's voters, and a majority of each
+// former set must hold that log, unless the generation has already run.
 func (m *Member) mayEnter() bool {
 	holders := append(m.peersThat(func(peer Status) bool {
 		return m.own.admits(peer) && GenerationOf(peer.Last.Term) == m.own.Generation
@@ -147,7 +153,8 @@ func (m *Member) learn(s Membership) {
 	}
 }
 
-// locate works out whom the member asks, and where. It forgets what it has heard at other places.
+// locate works out which peers the member asks for their status, and at which URLs. It forgets what it has heard from a peer at
+// another URL.
 func (m *Member) locate() {
 	places := m.newest.PlacesWith(m.flags)
 	maps.Copy(places, m.own.Ordered)

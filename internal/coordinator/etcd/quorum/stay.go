@@ -5,9 +5,10 @@ import (
 	"slices"
 )
 
-// A process that has been in Raft, and has not restarted, knows that its log is good. So a majority of such processes can begin a generation alone,
-// unless another process has since committed under one of their names. That one would have had to join, which takes all voters, or
-// to vote in a generation, which takes a second of the majority. Either way one of them has stopped vouching for the earlier process.
+// A process that has been in Raft, and has not restarted, knows that its log is good. So a majority of such processes can begin a
+// generation alone, unless another process has since committed under one of their names. That other process would have had to
+// join, which takes all voters, or to vote in a generation, which takes another member of the majority. Either way, one member of
+// the majority has then stopped vouching for the earlier process.
 
 // A Stay is a process's present or last time in Raft. It is zero after a restart, and once the process has seen its disk go back.
 type Stay struct {
@@ -16,7 +17,7 @@ type Stay struct {
 	Runs       map[string]uint64 // by name, its own included: the runs for which it vouches
 }
 
-// stayRun is 0 for a process that has no stay.
+// stayRun returns the run of the process's present or last stay, or 0 if it has none.
 func (s Status) stayRun() uint64 { return s.Stay.Runs[s.Name] }
 
 // sure returns the members that were in Raft together in the latest stay, and that vouch for each other. It
@@ -61,7 +62,8 @@ func (b ballot) counts(voter Status) bool {
 	return b[voter.Name] == 0 || b[voter.Name] == voter.stayRun()
 }
 
-// after returns a stay as it is after a vote: it vouches for no process in whose place the candidate may count another.
+// after returns the stay as it is once its process has voted for a candidate with a ballot. It no longer vouches for any process
+// in whose place the candidate may count another.
 func (s Stay) after(b ballot) Stay {
 	s.Runs = maps.Clone(s.Runs)
 	maps.DeleteFunc(s.Runs, func(name string, run uint64) bool { return b[name] != run })
@@ -71,7 +73,8 @@ func (s Stay) after(b ballot) Stay {
 // Left tells a member that has left Raft where its log ended in etcd's memory. It must precede Opened.
 func (m *Member) Left(last Position) { m.reached = last }
 
-// noteLog notes what the member's disk holds.
+// noteLog notes what the member's disk holds. If the log ends earlier than this process has seen it end, the disk has gone back,
+// and the process is no longer sure of its log.
 func (m *Member) noteLog(log Log) {
 	if log.Last.Compare(m.reached) < 0 {
 		m.own.Stay = Stay{}

@@ -27,14 +27,14 @@ type Step struct {
 	Generation uint64
 	From       string // a peer, or the member itself
 	Last       Position
-	Holders    map[string]Incarnation // whom it admits afterwards
-	Membership Membership             // of a Begin
+	Holders    map[string]Incarnation // the incarnations that the member admits afterwards
+	Membership Membership             // for Begin: the new generation's membership
 
 	vote   uint64
 	ballot ballot
 }
 
-// Peers returns the Holders but one, sorted.
+// Peers returns the names of the Holders other than own, sorted.
 func (s Step) Peers(own string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Holders)), func(name string) bool { return name == own })
 }
