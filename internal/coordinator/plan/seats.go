@@ -23,7 +23,7 @@ const (
 // Penalties for seating two stations in one group. Each outweighs the sum of the penalties below it.
 const (
 	sharedMachine = 100_000
-	overfull      = 30_000 // of a station with maxSeats, or a zone of one station would be given every group
+	overfull      = 30_000 // for a station that has maxSeats already, or a zone of one station would be given every group
 	sharedZone    = 10_000
 	narrowStation = 3000
 	withinRadio   = 1000
@@ -53,7 +53,8 @@ func (s *site) sharedFate(t *site) (cost int) {
 	return cost + int(sameDistrict*s.sharedDistrict(t))
 }
 
-// sharedDistrict adds up, for both directions, the part of the strips with one station that also have another.
+// sharedDistrict says how likely one power cut is to cover two stations. It adds up, for both directions, the fraction of the
+// strips with one station that also have the other.
 func (s *site) sharedDistrict(t *site) float64 {
 	return max(0, 1-math.Abs(s.along-t.along)/districtWidth) + max(0, 1-math.Abs(s.across-t.across)/districtWidth)
 }
@@ -65,7 +66,7 @@ type Seating struct {
 
 	top       *Topology
 	available []*site         // in order of zone, and then along the city
-	machines  map[string]bool // theirs
+	machines  map[string]bool // the machines of the available stations
 	seats     map[city.StationID]int
 	turn      int // varies the candidates from one seat to the next
 }
@@ -106,8 +107,9 @@ func (s *Seating) Fill(members []city.StationID) []city.StationID {
 	return members
 }
 
-// best compares stations that are evenly spaced in the list, and so of all zones and all parts of the city.
-// They may all be on the members' machines, since stations are dealt out in turn. It then compares the next ones too.
+// best returns the available station that is cheapest to add to some members, or nil. It compares only a sample, evenly spaced in
+// the list, and so of all zones and all parts of the city. The whole sample may be on the members' machines, since stations are
+// dealt out to machines in turn. It then compares the next sample too.
 func (s *Seating) best(members []city.StationID) (best *site) {
 	step := (len(s.available) + maxCandidates - 1) / maxCandidates
 	least := math.MaxInt
@@ -129,7 +131,8 @@ func (s *Seating) best(members []city.StationID) (best *site) {
 	return best
 }
 
-// Allows reports whether a station may join some members. It may share a machine with one only if they are on two, and no station runs on a third.
+// Allows reports whether a station may join some members. It may share a machine with one of them only if they are on two
+// machines, and no station runs on a third. Without Running, any station may.
 func (s *Seating) Allows(station city.StationID, members []city.StationID) bool {
 	return s.Running == nil || !s.top.SharesMachine(station, members) || !s.top.OnOneMachine(members) && !s.Running.hasAnotherMachine(members)
 }
@@ -223,9 +226,9 @@ func staggered(sites []*site) []*site {
 	const passes, reach = 2, 48
 	sites = slices.Clone(sites)
 	n, third := len(sites), len(sites)/city.GroupSize
-	outOfStep := 0.0 // A round crosses a town so quickly that all are in step.
+	outOfStep := 0.0 // the weight of a difference in phase; a round crosses a town so quickly that all are in step
 	if n >= 100 {
-		outOfStep = 0.25 // of a shared district, since it costs only syncs
+		outOfStep = 0.25 // a quarter of a shared district's weight, since it costs only syncs
 		sortBands(sites)
 	}
 	risk := func(s *site, at int) (sum float64) {

@@ -16,6 +16,14 @@
 // on full cores. The writer and its routers then take only half of the load for the usual one, and the rest for a surge (behind.go).
 //
 // The Controller sets those limits, and every way in is held to them by one Quota (quota.go).
+//
+// # Words
+//
+//   - The demand is the readings a second that the station is asked to forward or to save, whether it takes them or not. The
+//     usual demand is its average while there is no limit, and a surge is a demand well above that.
+//   - Here live readings are all that can still be saved, punctual or delayed. Old readings can only be looked up.
+//   - A station is light if its own work is too little to explain why it waits for a core.
+//   - The past is work that no live answer needs: lookups, backfill and repair.
 package admission
 
 import (
@@ -28,27 +36,30 @@ import (
 )
 
 const (
-	// Work that waits longWait in two rounds running shows a shortage. If the cores are full, so does mediumWait.
-	// A busy neighbour can cause shortWait by itself, so that counts only if demand has surged as well.
+	// Work that waits longWait in two rounds running shows a shortage. If the cores are full, so does mediumWait. A busy
+	// neighbour can cause shortWait by itself, so that counts only if demand has surged as well.
 	shortWait, mediumWait, longWait = 30 * time.Millisecond, 75 * time.Millisecond, 150 * time.Millisecond
-	// They are full if they are idle for less than leastIdle of a second. A limit begins without
-	// a second round's evidence if a timer is longWait late, and they are idle for less than lowIdle of that round.
+	// The cores are full if they are idle for less than the fraction leastIdle of the time. A limit begins without a second
+	// round's evidence if a timer is longWait late, and they are idle for less than lowIdle of that round.
 	leastIdle, lowIdle = 0.07, 0.1
-	// While they are idle for ampleIdle and all is calm, that is measured only after calmSample.
+	// While the cores are idle for ampleIdle of the time and all is calm, their idle time is measured only once in calmSample.
 	ampleIdle, calmSample = 0.6, 5 * time.Second
 	// Old readings are shed for pastSpan after a shortage, or after a shortWait in two rounds running.
 	pastSpan = 2 * time.Second
 
-	// The first limit is margin times the demand before the shortage. It is lifted when it is that much above the demand.
+	// The first limit is margin times the demand before the shortage. The limit is lifted once it is margin times the present
+	// demand.
 	margin = 1.2
 	// If the demand is this much above the limit, JSON is refused undecoded until the limit is lifted.
 	floodMargin = 1.5
-	// Demand that is this much above the usual is a surge. On cores that are never idle, each round keeps only keptOfSurge of what exceeds the usual.
+	// Demand that is surge times the usual is a surge. On cores that are never idle, each round keeps only keptOfSurge of the
+	// part of the limit that exceeds the usual demand.
 	surge, keptOfSurge = 1.4, 0.8
-	// It is lowered only once the shortage has lasted for patience, or if demand has surged to margin times that.
+	// The limit is lowered only once the shortage has lasted for patience, or if the demand has surged to margin times the first
+	// limit.
 	patience = 1500 * time.Millisecond
-	// Where the cores are short, their idle share says how far to move the limit, and it rises by at least the factor creep.
-	// Otherwise it is multiplied by cut or by rise. A change takes two rounds to show, so the steps are small.
+	// If the cores are what is short, their idle share says how far to move the limit, and it rises by at least the factor creep.
+	// Otherwise the limit is multiplied by cut or by rise. A change takes two rounds to show, so the steps are small.
 	creep, cut, rise = 1.01, 0.9, 1.03
 	// At least fixedShare of the cores' work does not grow with the readings, so the readings may grow by more than the work may.
 	fixedShare = 0.35
@@ -58,7 +69,8 @@ const (
 	leastLimit = 1000
 	// A station's own thread is full when it works for this share of the time. Its timers are then punctual, and readings wait in its sockets.
 	fullThread = 0.95
-	// The steps below suit two rounds a second. Where a station has more, several count as one.
+	// The controller's steps suit two rounds a second. Where a station has more, they are joined into rounds of at least
+	// leastSpan.
 	leastSpan = 400 * time.Millisecond
 	// Rounds that keep waiting hopelessWait make answers late, so even a light station then sheds its usual load.
 	hopelessWait = 1500 * time.Millisecond
@@ -75,9 +87,9 @@ const (
 // A round is what happened between two calls of EndRound.
 type round struct {
 	span, idle time.Duration
-	wait       time.Duration // the longest of a round's work
-	queued     time.Duration // likewise, but only for room in a log or for the uplink
-	delay      time.Duration // the longest of any timer
+	wait       time.Duration // the longest that any of the round's work waited
+	queued     time.Duration // the longest wait for room in a log or for the uplink
+	delay      time.Duration // the longest that any timer was late
 	live, old  int           // readings that were offered
 	delayed    int           // the live readings that have missed their own second's seal
 	own        int           // the live readings from the station's own senders
@@ -88,7 +100,7 @@ type round struct {
 	pressure   float64       // the demand, including the unread readings
 	forwarded  float64       // how much of the demand other stations sent, or shed for this one
 	taken      float64       // how much of the demand the limit allowed
-	oldDemand  float64       // old readings a second, likewise
+	oldDemand  float64       // old readings a second, in this round and the one before
 }
 
 // sendersAreBehind reports whether most readings came too late to be saved. The live ones then say nothing of the real demand.
@@ -100,14 +112,14 @@ type Controller struct {
 	IdleTime func() time.Duration
 	// Light says that the station's own work is too little to be why it waits for a core.
 	Light bool
-	// Thread is the share of the last second for which the station worked, of the time that it may.
+	// Thread is the share of its CPU limit that the station used in the last second.
 	Thread float64
 
 	present            round
 	began              time.Duration
 	idleBefore, idleAt time.Duration // what IdleTime said at the end of a round, and when
-	ended              [5]round      // newest first
-	withTraffic        int           // rounds in a row
+	ended              [5]round      // the last rounds, newest first
+	withTraffic        int           // how many rounds in a row have had traffic
 
 	// The following are in live readings a second.
 	limit      float64 // 0 for none
@@ -121,12 +133,14 @@ type Controller struct {
 	decoding   decoding
 	refilledAt time.Duration
 
-	oldAllowance float64 // readings in a round; 0 for any number
+	oldAllowance float64 // the old readings that a round may take; 0 for any number
 
-	surged       bool          // demand has been well above the first limit, or senders behind, and it has not been calm since without a surge
+	// surged says that the demand has been well above the first limit, or that senders were behind. It stays set until a round
+	// has neither a shortage nor a surge.
+	surged       bool
 	doubted      bool          // the usual demand has been halved since the limit began
-	ofCores      bool          // the last shortage was
-	calmAt       time.Duration // when there last was none
+	ofCores      bool          // the last shortage was of cores, and not of the disk or the uplink
+	calmAt       time.Duration // when there last was no shortage
 	crowdedUntil time.Duration
 	noPastUntil  time.Duration
 	noPast       bool
@@ -141,7 +155,8 @@ func (c *Controller) NoteWait(d time.Duration) {
 // NoteLateRound records that a round has waited for a core for d.
 func (c *Controller) NoteLateRound(d time.Duration) { c.present.wait = max(c.present.wait, d) }
 
-// NoteDelay says that a timer was so late. If that is long, or demand has just surged, and the cores are full too, the limit begins before the readings that have piled up are taken.
+// NoteDelay records that a timer was late by d. If that is long, or the demand has just surged, and the cores are full too, the
+// limit begins at once, before the readings that have piled up meanwhile are taken.
 func (c *Controller) NoteDelay(now node.Now, d time.Duration) {
 	surging := c.withTraffic > usualRounds && max(c.ended[0].demand, 2*float64(c.present.live)) > surge*surge*max(c.usual, c.ended[3].demand)
 	c.present.delay = max(c.present.delay, d)
@@ -163,7 +178,8 @@ func (c *Controller) NoteDelayed(readings int) {
 	c.present.delayed += readings
 }
 
-// Split divides a share of the live demand that is to be shed between the punctual readings and the delayed ones.
+// Split divides a share of the live demand that is to be shed between the punctual readings and the delayed ones. All delayed
+// readings go before any punctual one.
 func (c *Controller) Split(shed reading.Share) (punctual, delayed reading.Share) {
 	part := 0.0
 	for _, r := range []*round{&c.present, &c.ended[0]} {
@@ -185,8 +201,8 @@ func (c *Controller) NoteUnread(now node.Now, readings int) {
 	c.refill(now)
 }
 
-// NoteLead says that the station has taken the lead of a group, and how many readings a second all that it leads usually save.
-// A small station would otherwise take a busy group's usual load for a surge, and shed nearly all of it.
+// NoteLead says that the station has become a group's writer, and how many readings a second all the groups that it writes
+// usually save. A small station would otherwise take a busy group's usual load for a surge, and shed nearly all of it.
 func (c *Controller) NoteLead(usual int) {
 	c.usual = max(c.usual, float64(usual))
 	if least := margin * float64(usual); c.limit > 0 && least > c.firstLimit {
@@ -194,7 +210,8 @@ func (c *Controller) NoteLead(usual int) {
 	}
 }
 
-// EndRound adjusts what is shed.
+// EndRound is the controller's step. It works out the demand and the waits of the round that has ended, decides whether there is
+// a shortage, and begins, lowers, raises or lifts the limit. It then sets the limits on decoding and on old readings.
 func (c *Controller) EndRound(now node.Now) {
 	if now.Mono-c.began < leastSpan {
 		return
@@ -246,7 +263,7 @@ func (c *Controller) EndRound(now node.Now) {
 	case c.limit == 0 && wait > longWait:
 		c.beginLimit(false)
 	case c.calmAt == now.Mono:
-		if c.surged && !surged { // What was too much beside the surge says nothing now.
+		if c.surged && !surged { // The surge is over, and a limit that was too high during it says nothing now.
 			c.limit, c.untroubled, c.surged = max(c.limit, c.firstLimit), c.firstLimit, false
 		}
 		c.raiseLimit(room)
@@ -275,8 +292,9 @@ func (c *Controller) EndRound(now node.Now) {
 	c.carryQuota()
 }
 
-// isOnlyHeldUp reports whether a light station with its usual load waits for a core that others have. Shedding would not get it one sooner.
-// Its readings come in heaps between its turns, which would pass for a surge, so this goes by all the rounds that are remembered.
+// isOnlyHeldUp reports whether a light station with its usual load waits for a core that others have. Shedding would not get it
+// one sooner. Its readings come in heaps between its turns, which would pass for a surge, so this goes by all the rounds that are
+// remembered.
 func (c *Controller) isOnlyHeldUp(now node.Now) bool {
 	if c.limit < c.firstLimit || !c.waitsForOthers() {
 		return false
@@ -302,9 +320,10 @@ func (c *Controller) longestDelay() (delay time.Duration) {
 // UsualDemand returns how many live readings a second the station is offered while it has no limit.
 func (c *Controller) UsualDemand() int { return int(c.usual) }
 
-// Weight returns how many times an idle station's work the usual load is. Full cores are shared equally unless a process asks for more,
-// so the busiest stations, which most answers need, would get less than even their usual load takes, while the small ones noticed nothing.
-// A writer cannot wait until its load has become usual, so what is forwarded to it counts at once.
+// Weight returns the share of full cores that the station should ask for, as a multiple of an idle station's. Full cores are
+// otherwise shared equally, so the busiest stations, which most answers need, would get less than even their usual load takes,
+// while the small ones noticed nothing. The weight follows the usual demand. But a new writer cannot wait until its load has
+// become usual, so readings that are forwarded to it count at once.
 func (c *Controller) Weight() float64 {
 	return 1 + max(c.usual, c.ended[0].forwarded)/readingsPerWeight
 }
@@ -328,8 +347,8 @@ func (c *Controller) Shedding(now node.Now) reading.Share {
 	return reading.Share(max(0, 1-c.limit/demand) * float64(reading.Whole))
 }
 
-// ShedsOld reports whether readings that are too old to be saved are now shed. A few are shed only if live ones are too.
-// Their senders would ask again, and on a machine that stays busy they would never learn what became of them.
+// ShedsOld reports whether readings that are too old to be saved are now shed. If there are only a few, they are shed only while
+// live ones are too. Their senders would ask again, and on a machine that stays busy they would never learn what became of them.
 func (c *Controller) ShedsOld() bool {
 	return c.shedsLive() || c.noPast && max(c.ended[0].oldDemand, float64(c.present.old)) > leastLimit
 }

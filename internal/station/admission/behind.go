@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// While shedding leaves no core idle, a usual demand that was halved grows by this factor in each round, since another program may be what fills them.
-// Otherwise it falls back as fast.
+// A usual demand that was halved grows again by the factor regained in each round in which no core is idle even so, since another
+// program may be what fills them. Once a core has been idle, it falls back as fast.
 const regained = 1.02
 
 // NoteAsked says that a writer has asked the station to shed punctual readings.
@@ -17,9 +17,9 @@ func (c *Controller) isBehind() bool {
 	return min(c.ended[0].queued, max(c.ended[1].queued, c.ended[2].queued)) > longWait
 }
 
-// doubtUsual halves the usual demand, if a writer is behind on full cores without a surge.
-//
-// Otherwise only that writer would shed, and by small steps. It has a small part of the cores, and the other stations would keep them full.
+// doubtUsual halves the usual demand if a writer is behind on full cores without a surge, which shows that the usual load itself
+// does not fit. Otherwise only that writer would shed, and by small steps. It has a small part of the cores, and the other
+// stations would keep them full.
 func (c *Controller) doubtUsual(behind bool) {
 	demand := max(c.ended[0].pressure, c.ended[1].pressure, c.ended[2].pressure)
 	switch {

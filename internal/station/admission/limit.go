@@ -8,7 +8,8 @@ func (c *Controller) followDemand() {
 	}
 }
 
-// beginLimit allows at least the usual demand, since a station that was held up has lost its senders and its groups for a moment.
+// beginLimit sets the first limit, from the demand before the shortage. It allows at least the usual demand, since a station that
+// was held up has lost its senders and its groups for a moment. ofCores says that the cores are what is short.
 func (c *Controller) beginLimit(ofCores bool) {
 	if c.withTraffic >= firstRounds {
 		c.limit = max(margin*max(c.ended[2].demand, c.ended[3].demand, c.ended[4].demand, c.usual), leastLimit)
@@ -17,6 +18,8 @@ func (c *Controller) beginLimit(ofCores bool) {
 	}
 }
 
+// raiseLimit is called after a round without a shortage. It lifts the limit altogether once that is well above the demand. room
+// is the factor by which the cores' work may grow.
 func (c *Controller) raiseLimit(room float64) {
 	before := c.limit
 	// Cores that stay full while nothing waits are being used by a program that gives way, so they say nothing.
@@ -26,7 +29,8 @@ func (c *Controller) raiseLimit(room float64) {
 	if !c.ofCores || room <= 1 || before < c.usual {
 		c.limit = max(c.limit, rise*before, min(margin*before, c.untroubled))
 	}
-	// The further it has come with nothing waiting, the less the last shortage says. Small steps up from a deep cut would take minutes.
+	// The further the limit has come with nothing waiting, the less the last shortage says, so the steps grow. Small steps up
+	// from a deep cut would take minutes.
 	if c.ended[0].wait <= shortWait && (room > ampleRoom || room > margin && !c.surged) {
 		c.limit = max(c.limit, min(margin*before, before+(before-c.untroubled)/2))
 	}
@@ -36,10 +40,11 @@ func (c *Controller) raiseLimit(room float64) {
 	}
 }
 
+// lowerLimit is called after a round in which a shortage has lasted. room is as for raiseLimit.
 func (c *Controller) lowerLimit(room float64) {
 	factor, taken := cut, c.ended[0].taken
 	if room < 1 {
-		factor, taken = max(cut, room), c.ended[1].taken // since the cores are still at work on that
+		factor, taken = max(cut, room), c.ended[1].taken // The cores are still at work on the round before.
 		// Cores that are never idle do not show by how much the limit is too high. A queue that lasts in a surge does.
 		if c.surged && min(c.ended[0].wait, c.ended[1].wait) > 2*longWait {
 			factor = cut * cut

@@ -16,13 +16,14 @@ const (
 	MaxUplinkWait = 500 * time.Millisecond
 	// MaxUplinkWaitForOld is the wait at which old readings are shed, so that a burst of resends causes no live reading to be shed.
 	MaxUplinkWaitForOld = MaxUplinkWait / 4
-	// Old frames get this fraction of the uplink and of the CPU. Without room for them they
-	// still get leastCPU, or a peer that is missing frames could wait for ever.
+	// Backfill and repair get the fraction pastFraction of the uplink and of the CPU. Without room for them they still get
+	// leastCPU, or a peer that is missing frames could wait for ever.
 	pastFraction, leastCPU = 0.25, 0.03
-	// Delayed readings may fill the uplink to delayedUpTo, since their frames are still to come when they are taken. Most of their CPU is spent at once, and
-	// shows as a wait, so they may fill more of the CPU. The share that is taken is at least leastDelayed, and grows by at most delayedGrowth in a second.
+	// Delayed readings may fill the uplink only to the fraction delayedUpTo, since their frames are still to come when they are
+	// taken. Most of their CPU is spent at once, and shows as a wait, so they may fill the CPU to delayedCPUUpTo. The share of
+	// them that is taken is at least leastDelayed, and grows by at most the factor delayedGrowth in a second.
 	delayedUpTo, delayedCPUUpTo, leastDelayed, delayedGrowth = 0.6, 0.85, 0.05, 1.5
-	// At this fraction of a resource, a round's work takes it for 50 ms.
+	// A station is busy above this fraction of a resource, at which one round's work takes the resource for 50 ms.
 	busyFraction = 0.1
 )
 
@@ -36,7 +37,7 @@ type Meter struct {
 	queued    time.Duration // how long the uplink needs for what it has been given
 
 	periodBegan time.Duration
-	before      node.Usage // the period
+	before      node.Usage // the usage when the period began
 	cpu, uplink float64    // the fractions that were used in the last period, of a second or more
 	delayedShed float64    // the share of delayed readings for which that leaves no room
 }
@@ -48,7 +49,7 @@ func (m *Meter) sample(now node.Now) {
 	}
 	used := m.Usage(now)
 	m.queued += used.Uplink - m.used.Uplink - time.Duration(uplinkEfficiency*float64(elapsed))
-	m.queued = min(max(m.queued, 0), 2*MaxUplinkWait) // or a long catching up would cause shedding long after it
+	m.queued = min(max(m.queued, 0), 2*MaxUplinkWait) // The cap keeps a long catching up from causing shedding long after it.
 	m.used = used
 	m.sampledAt = now.Mono
 	if span := now.Mono - m.periodBegan; span >= time.Second {
@@ -80,7 +81,7 @@ func (m *Meter) HasSpareUplink() bool { return m.uplink < delayedUpTo/2 }
 // UplinkLimit returns the uplink's stated width in bytes a second, or 0 if it has none.
 func (m *Meter) UplinkLimit() float64 { return m.used.UplinkLimit }
 
-// ForThePast returns the bytes a second and the cores that old frames may take. Each is 0 if there is no limit.
+// ForThePast returns the bytes a second and the cores that backfill and repair may take. Each is 0 if there is no limit.
 func (m *Meter) ForThePast(now node.Now, hasRoom bool) (uplink, cores float64) {
 	m.sample(now)
 	if !hasRoom {
@@ -103,7 +104,7 @@ func (m *Meter) Busy(now node.Now) bool {
 // Thread returns the share of its CPU limit that the station has lately used.
 func (m *Meter) Thread() float64 { return m.cpu }
 
-// RoomForOld returns how many old readings of the given size the uplink has room for, while new readings would wait for wait.
+// RoomForOld returns how many old readings of the given size the uplink has room for, if its queue already takes wait.
 func (m *Meter) RoomForOld(wait time.Duration, bytes int) int {
 	if m.used.UplinkLimit == 0 {
 		return mostOld

@@ -10,19 +10,23 @@ import (
 )
 
 const (
-	// Readings wait in sockets while the station does not run, so the allowance of live ones grows meanwhile, for as long as they stay live.
+	// Readings wait in sockets while the station does not run. So the allowance of live readings grows meanwhile, for up to
+	// liveSpan, which is as long as they stay live.
 	liveSpan = 2500 * time.Millisecond
-	// From round to round it keeps no more credit, or debt, than it earns in this time, besides the credit of a wait.
+	// From round to round, that allowance keeps no more credit or debt than it earns in carriedSpan, besides the credit of a
+	// wait.
 	carriedSpan = 500 * time.Millisecond
-	// The further allowance for old readings that are nearing the resend horizon is this share of the usual demand.
-	// What was shed together comes back together, so it adds up for as long as a sender pauses.
+	// Old readings that are nearing the resend horizon are urgent, and have a further allowance, which is urgentShare of the
+	// usual demand. What was shed together comes back together, so the allowance adds up for urgentSpan, which is as long as a
+	// sender pauses.
 	urgentShare, urgentSpan = 0.1, 8 * time.Second
 )
 
-// A Quota is how many more readings a station takes from its own senders. Its zero value takes any number.
+// A Quota is how many more readings a station takes from its own senders, as token buckets. Its zero value takes any number.
 //
-// A share of the vehicles is what normally sheds, since that leaves a fair sample. But a share is reckoned from what the station has read,
-// so the further behind it was, the less it would shed. And one large batch may be more than there is room for. The quota bounds both.
+// Normally a share of the vehicles is shed, since that leaves a fair sample. But the share is worked out from what the station
+// has read, so the further behind it was, the less it would shed. And one large batch may be more than there is room for. The
+// quota is a hard limit for those two cases.
 type Quota struct {
 	live, old, urgent     int
 	limitsLive, limitsOld bool
@@ -86,7 +90,7 @@ func (c *Controller) Admit(now node.Now, roomForOld int, offer func() Offer) {
 // refill adds to the allowances what the time since the last call has earned.
 func (c *Controller) refill(now node.Now) {
 	span := now.Mono - c.refilledAt
-	if c.limit > 0 && c.earned(span) < 40 { // or too much would be lost in rounding
+	if c.limit > 0 && c.earned(span) < 40 { // A shorter span is left to add up, or too much would be lost in rounding.
 		return
 	}
 	c.refilledAt = now.Mono
@@ -132,7 +136,7 @@ func (c *Controller) MayDecode(readings int) bool {
 	return true
 }
 
-// Decoded gives back what MayDecode has taken too much.
+// Decoded gives back to the quota the number of readings by which a call of MayDecode proved too high.
 func (c *Controller) Decoded(fewer int) {
 	if c.decoding.limited.Load() {
 		c.decoding.left.Add(int64(fewer))

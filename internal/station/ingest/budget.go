@@ -31,8 +31,8 @@ type reservation struct {
 	server     *Server
 	principal  *access.Principal // whose quota is only a part of the budget
 	used, held int64
-	admitted   int  // readings that the station has time to decode
-	hasty      bool // it does not wait for memory
+	admitted   int  // the guess at the body's readings with which MayDecode was asked; 0 before then
+	hasty      bool // the reservation fails at once, and does not wait for memory
 }
 
 // admit asks the station, once, whether it has time to decode a body of some size.
@@ -51,6 +51,8 @@ func (a *reservation) admit(size int64) error {
 // mostReadings returns about how many readings fit in the given bytes of JSON.
 func mostReadings(bytes int) int { return 1 + bytes/jsonReadingBytes }
 
+// take reserves more bytes, within the token's quota, its share and the server's budget. It returns errOverloaded if there is no
+// room.
 func (a *reservation) take(bytes int) error {
 	a.used += int64(bytes)
 	more := max(a.used, minBodyBytes) - a.held
@@ -85,7 +87,8 @@ func (a *reservation) releaseShare(bytes int64) {
 	}
 }
 
-// decode charges the token for invalid readings, which slows its next body. To wait here would be to hold their memory meanwhile.
+// decode decodes a body, if the station has time for it, and reserves the memory for reporting its invalid readings. It also
+// charges those to the token's rate, which slows the token's next body. To wait here would be to hold their memory meanwhile.
 func (a *reservation) decode(body []byte, decode func([]byte) (submission, error)) (submission, error) {
 	if err := a.admit(int64(len(body))); err != nil {
 		return submission{}, err
@@ -108,7 +111,8 @@ func (a *reservation) decode(body []byte, decode func([]byte) (submission, error
 	return sent, nil
 }
 
-// noteDecoded corrects a guess at a body's readings, but not so far that padding would be decoded for nothing.
+// noteDecoded gives back to admission control the readings by which a guess at a body was too high. At least a quarter of the
+// guess still counts, or padding would be decoded for nothing.
 func (s *Server) noteDecoded(guessed, readings int) {
 	s.station.Decoded(min(guessed-readings, guessed*3/4))
 }

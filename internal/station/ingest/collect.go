@@ -24,12 +24,13 @@ const (
 	// collectBytes is how much may gather in a collected stream's socket before it wakes the
 	// station after all. The system keeps the socket's buffer larger, so the sender is not held up.
 	collectBytes = 256 << 10
-	// Once other connections have woken the station twice within nap, they do not for as long again.
+	// Once other connections have woken the station twice in quick succession, the poller sleeps for nap, so that their messages
+	// are read together.
 	nap = 20 * time.Millisecond
 
 	// A worker's part of a pass ends after passWork of work, measured in bytes of a stream. What it decodes then stays in the processor's cache.
 	passWork = 256 << 10
-	// A read costs as much work as readWork bytes, and a byte of JSON as much as jsonCost bytes.
+	// A read costs as much work as readWork bytes of a stream, and a byte of JSON as much as jsonCost bytes.
 	readWork = 512
 	// Collect makes at most maxPasses passes.
 	maxPasses = 128
@@ -180,7 +181,8 @@ func (s *Server) readAll(conns []*conn) (done int) {
 	return min(int(next.Load()), len(conns))
 }
 
-// noteBusy leaves a stream to Collect if it has had bytes twice since the last round. On other systems than Linux that would keep them from being read.
+// noteBusy leaves a stream for Collect to read if it has had bytes twice since the last round. It does so only on Linux:
+// elsewhere, raising the socket's low-water mark would keep the bytes from being read.
 func (s *Server) noteBusy(c *conn) {
 	if _, isStream := c.protocol.(*stream); !c.hadBytes || !isStream || runtime.GOOS != "linux" {
 		return
@@ -192,7 +194,7 @@ func (s *Server) noteBusy(c *conn) {
 	c.readInRound, c.activeAt = s.round, s.collectedAt
 }
 
-// offerHarvests is part of the station's logic.
+// offerHarvests gives the station all that the passes have decoded. It runs within the station's logic.
 func (s *Server) offerHarvests(now node.Now) {
 	s.serving.Lock()
 	s.offering, s.harvested = s.harvested, s.offering[:0]

@@ -31,7 +31,7 @@ type protocol interface {
 	settle(o *offer)
 	// reply adds to the connection's replies what is now due. It reports whether more may fall due with time alone.
 	reply(now time.Duration) (waiting bool)
-	// full reports whether the connection is owed so much that it is not to be read, and owed whether it is owed anything.
+	// full reports whether the connection is owed so many acks that it is not to be read. owed reports whether it is owed any.
 	full() bool
 	owed() bool
 }
@@ -51,25 +51,28 @@ type conn struct {
 	readSize int
 	hadBytes bool // at the last read
 	unread   bool // the socket, or TLS, may hold more
-	stalled  bool // in has a complete message, for which the protocol had no room
+	stalled  bool // the buffer in has a complete message, for which the protocol had no room
 
 	replies []byte // not yet given to TLS
 	out     []byte // not yet given to the socket
 	writing int    // bytes that wait for room in the socket
 
-	waiting bool // as reply last said
+	waiting bool // what the protocol's reply last reported
 	ended   bool // nothing more is read, and it is closed once it is owed nothing
 	closed  bool
 	broken  atomic.Bool // it is to be closed at once
 
-	paused, collected, listed bool // it is out of the set; Collect reads it; it is in the list of the present pass
-	buffered                  int  // its part of the server's
+	// paused: it is out of the poller's set; collected: Collect reads it; listed: it is in the list of the present pass
+	paused, collected, listed bool
+	buffered                  int // its part of the server's sum of large buffers
 
 	idleTimeout, partTimeout time.Duration // after which a silent sender, or one in the middle of a message, counts as gone; 0 for never
 	heardAt                  time.Duration // when a message last began or was complete, or it ended
-	timedUntil               time.Duration // it has lately sent an empty batch, to time its path. It would take a wait for a round for a narrow uplink.
-	readInRound              uint32
-	activeAt                 time.Duration // the time of the last Collect after which it had bytes
+	// Until timedUntil the stream is read at once, and not left for Collect. Its sender has lately sent an empty batch to time
+	// its path, and would mistake the wait for a round for a narrow uplink.
+	timedUntil  time.Duration
+	readInRound uint32
+	activeAt    time.Duration // the time of the last Collect after which it had bytes
 }
 
 // detach takes a connection's socket away from Go's poller. Nobody else may be using it.
@@ -188,7 +191,7 @@ func (c *conn) writeSlowly(b []byte) {
 	s.review(c)
 }
 
-// overdue reports whether the sender has been waited for long enough.
+// overdue reports whether the connection has timed out. The time for which it is paused does not count.
 func (c *conn) overdue(now time.Duration) bool {
 	timeout := c.idleTimeout
 	switch {

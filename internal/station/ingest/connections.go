@@ -63,7 +63,7 @@ func (s *Server) reserve() bool {
 	return true
 }
 
-// adopt serves a detached connection from now on.
+// adopt has the poller serve a connection that has been detached from its goroutine.
 func (s *Server) adopt(c *conn) {
 	s.serving.Lock()
 	defer s.serving.Unlock()

@@ -298,7 +298,8 @@ func (f *fields) reading() (r reading.Reading, detail string) {
 	return r, detail
 }
 
-// tagOf also takes a whole number, as a route's often is. Any other could be spelt in several ways.
+// tagOf reads a tag, which is a string or a whole number, as a route's often is. Any other number is refused, since it could be
+// spelt in several ways.
 func tagOf(text jsontext.Value) (_ reading.Tag, detail string) {
 	switch kind := text.Kind(); {
 	case kind == 'n':

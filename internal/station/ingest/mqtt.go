@@ -27,10 +27,10 @@ const (
 
 	maxPacketBytes   = 256 << 10
 	maxConnectBytes  = 8 << 10
-	maxUnacked       = 256  // messages on one connection; it is not read beyond that
+	maxUnacked       = 256  // the most messages of one connection that wait for acks; it is not read beyond that
 	maxBridgeUnacked = 8192 // a bridge carries a whole fleet
-	// An ack may overtake that of a message which has waited this long, as one does whose clock is fast or whose group is down.
-	// Up to maxOvertaken such messages do not count as unacked.
+	// A message's ack may overtake that of an earlier message which has waited for maxHoldUp, as one does whose clock is fast or
+	// whose group is down. Up to maxOvertaken overtaken messages do not count towards maxUnacked.
 	maxHoldUp    = 400 * time.Millisecond
 	maxOvertaken = 8192
 
@@ -98,7 +98,7 @@ type mqttClient struct {
 
 	skipping   int       // bytes of an oversized message that are still to come
 	subscribed bool      // to RefusalsTopic
-	violation  violation // of which it is told after its last ack, if not 0
+	violation  violation // if not 0, the client is told of it after its last ack
 }
 
 func (s *Server) newMQTTClient() *mqttClient {
@@ -112,7 +112,8 @@ type violation byte
 
 func (violation) Error() string { return "the client broke the protocol" }
 
-// connect waits for the CONNECT, and detaches the connection. If the client is refused, that is left ended, with the reply that says so.
+// connect waits for the CONNECT, answers it, and detaches the connection. If the client is refused, the connection is left ended,
+// with the reply that says so waiting to be written. After an error there is nothing to adopt.
 func (c *mqttClient) connect(ctx context.Context, from net.Conn, keyring *access.Keyring) error {
 	_ = from.SetDeadline(time.Now().Add(connectTimeout))
 	var b, packet []byte

@@ -32,7 +32,7 @@ type acks struct {
 	queue     []*offer // in the order of their arrival
 	ready     int      // how many messages in queue are settled
 	overtaken int      // messages that have left the queue, and are acknowledged as soon as they are settled
-	hungUp    bool     // no more are sent
+	hungUp    bool     // the client has been hung up on, and gets no more acks
 }
 
 var (
@@ -102,7 +102,7 @@ func (c *mqttClient) decode(p publish, o *offer, h *harvest) error {
 	return nil
 }
 
-// hold reserves memory until the offer is freed, and reports whether there was any.
+// hold reserves memory until the offer is freed. It reports false if there is none.
 func (o *offer) hold(bytes int) bool {
 	if o.memory == nil {
 		o.memory = &reservation{server: o.server, principal: o.principal, hasty: true}
@@ -110,7 +110,7 @@ func (o *offer) hold(bytes int) bool {
 	return o.memory.take(bytes) == nil
 }
 
-// logInvalid leaves out the topic, which often has the vehicle's id.
+// logInvalid logs what is wrong with a message, at most once a minute. It leaves out the topic, which often has the vehicle's id.
 func (c *mqttClient) logInvalid(detail string) {
 	c.server.invalidLog.Do(func() {
 		c.server.Log.Warn("an MQTT message is invalid", "detail", detail, "address", c.address, "token", c.principal.Name)
@@ -178,10 +178,11 @@ func (c *mqttClient) finish(o *offer) {
 	o.free()
 }
 
-// acknowledge reports false if the only way to tell the client of a failure is to disconnect.
+// acknowledge adds the replies for a settled message: its ack, and any refusal. It reports false if the only way to tell the
+// client of a failure is to disconnect.
 //
-// Before version 5 an acknowledgement has no room for a reason. So a message that was not saved gets none, even if the
-// client has been told why on RefusalsTopic: its library would report success, perhaps before it hands over the refusal.
+// Before version 5 an acknowledgement has no room for a reason. So a message that was not saved gets none, even if the client has
+// been told why on RefusalsTopic: its library would report success, perhaps before it hands over the refusal.
 func (c *mqttClient) acknowledge(m *offer) bool {
 	if m.err == nil && len(m.invalid) == 0 && !slices.ContainsFunc(m.statuses, func(s reading.Status) bool { return s.Plain() != reading.Saved }) {
 		if m.qos > 0 {
@@ -196,7 +197,7 @@ func (c *mqttClient) acknowledge(m *offer) bool {
 		r.Error = m.err.Error()
 	}
 	if m.err == errOverloaded {
-		r.Others = []unsavedReading{{Status: reading.Shed.String(), Detail: "and so are all the others"}} // Nobody has counted them.
+		r.Others = []unsavedReading{{Status: reading.Shed.String(), Detail: "and so are all the others"}} // The readings were never decoded, so their number is unknown.
 	}
 	code, reason := r.reason(m.err)
 	if m.subscribed {

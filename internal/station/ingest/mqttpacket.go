@@ -101,7 +101,7 @@ func versionOf(packet []byte) byte {
 }
 
 func decodePacket(b []byte, version byte) (p packets.Packet, err error) {
-	// The codecs were written for clients, which trust their server.
+	// The codecs were written for clients, which trust their server, and may panic on a malformed packet.
 	defer func() {
 		if recover() != nil || err != nil {
 			p, err = nil, violation(packets.DisconnectMalformedPacket)

@@ -15,8 +15,9 @@ const (
 	batchWeight, settledPerWeight = 16, 16
 	// New offers are shed while the waiting offers together weigh maxWaiting.
 	maxWaiting = 1 << 21
-	// A token is not charged for readings that are shed because its rate limit held them back for too long, up to freeStaleBytes a second for all tokens
-	// together. A byte of JSON counts as jsonCost bytes. Beyond that allowance, the token is charged the readings' bytes divided by staleDiscount.
+	// A token whose rate limit has held its readings back until they are too old has them shed, and is not charged for them, so
+	// that it can catch up. That is free up to freeStaleBytes a second for all tokens together, where a byte of JSON counts as
+	// jsonCost bytes. Beyond that allowance, the token is charged the readings' bytes divided by staleDiscount.
 	freeStaleBytes, jsonCost = 32 << 20, 4
 	staleDiscount            = 4
 )
@@ -28,7 +29,7 @@ type offer struct {
 	principal *access.Principal
 	conn      *conn   // nil if no reply is wanted
 	stream    *stream // nil for a message
-	number    uint32  // of the batch
+	number    uint32  // the batch's number in its stream
 	message
 	outcome
 

@@ -5,7 +5,8 @@ package ingest
 
 const notPlain = 1 << 30
 
-// plain reads a body that is {"readings": [...]} with only flat readings. The body of an MQTT message may also be a single flat reading.
+// plain tries to read a body that is {"readings": [...]} with only flat readings, and reports whether it could. The body of an
+// MQTT message may also be a single flat reading.
 func (d *decoder) plain() bool {
 	b := d.body
 	name := after(b, 0, '{')

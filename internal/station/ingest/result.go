@@ -43,7 +43,7 @@ type outcome struct {
 	hints    map[int]string // by index among the offered readings, for readings whose time seems to be in another unit
 	statuses []reading.Status
 	seconds  []reading.Second   // of the readings that were offered
-	times    *schedule.Schedule // when the last got its status
+	times    *schedule.Schedule // the city's times when the last reading got its status
 }
 
 func appendSeconds(seconds []reading.Second, readings []reading.Reading) []reading.Second {
@@ -53,9 +53,11 @@ func appendSeconds(seconds []reading.Second, readings []reading.Reading) []readi
 	return seconds
 }
 
-// schedule returns the times that senders are told, in a copy that is shared until they change. Only the logic may call it.
+// schedule returns the grace and late_s that senders are told, in a copy that is shared until they change. Only the logic may
+// call it.
 //
-// A writer may have saved a reading under a late_s of which this station has yet to hear. The longest possible one is then stated, since it is promised as an upper bound.
+// A writer may have saved a reading under a raised late_s of which this station has yet to hear. The longest possible late_s is
+// then stated, since senders are promised an upper bound.
 func (s *Server) schedule() *schedule.Schedule {
 	times := s.station.Schedule()
 	if s.greatestAge > times.Late() {
@@ -116,7 +118,7 @@ func timeUnitHints(readings []reading.Reading) (hints map[int]string) {
 	return nil
 }
 
-// result puts the invalid readings back among the statuses.
+// result returns the reply for the sender, in which the invalid readings are back in their places among the others.
 func (p *outcome) result() result {
 	out := result{Others: []unsavedReading{}}
 	statuses, invalid := p.statuses, p.invalid

@@ -10,6 +10,14 @@
 // So streams and MQTT connections have no goroutines (conn.go). One poller keeps them all (connections.go), and they are read in
 // passes, on several cores if need be (collect.go). A busy stream's batches wait in its socket for the station's next round,
 // and all of a round's acks leave in one write.
+//
+// # Words
+//
+//   - An offer is one batch of a stream, or one MQTT message, from when it is decoded until it is acknowledged. It is settled
+//     once it has its statuses.
+//   - An offer's weight measures its memory, in readings.
+//   - A principal is the token with which a sender has authenticated. It is limited unless it has no quotas, as the root token.
+//   - A harvest is what one worker has decoded in a pass.
 package ingest
 
 import (
@@ -54,15 +62,16 @@ type Station interface {
 // A Server takes readings from senders and offers them to a station.
 type Server struct {
 	Log *slog.Logger // it may be replaced before the server is used
-	// Writers is part of the station's logic, and may be set likewise. It returns the zero value unless the station is in a data centre.
+	// Writers returns the table of groups' writers, which is empty outside a data centre. It is called within the station's
+	// logic, and may be replaced before the server is used.
 	Writers func() api.Writers
 
 	do      func(func(node.Now))
 	station Station
 
 	bodies     *semaphore.Weighted // bytes of the JSON requests that are being handled, and of what is kept to refuse MQTT messages
-	bodyShares shares              // of those bytes
-	decoding   *semaphore.Weighted // large bodies
+	bodyShares shares              // how those bytes are divided among tokens
+	decoding   *semaphore.Weighted // turns at decoding large bodies
 	waiting    shares              // the weight of the offers that wait for their statuses
 
 	mostBuffered int           // bytes; see maxBufferedBytes
@@ -77,8 +86,8 @@ type Server struct {
 	// Only the station's state machine uses the following fields.
 	times       *schedule.Schedule
 	samples     samples
-	greatestAge reading.Second // of the readings that were acknowledged
-	staleFreeAt time.Duration  // when freeStaleBytes a second will have paid for all that was shed at no charge
+	greatestAge reading.Second // the greatest age of any delayed reading that was acknowledged
+	staleFreeAt time.Duration  // the token bucket of freeStaleBytes: when it will have paid for all that was shed at no charge
 }
 
 // New returns a server that reaches the station's logic through do.

@@ -16,7 +16,7 @@ type shares struct {
 	held  map[*access.Principal]int
 }
 
-// take reports whether a token may have amount more, which it must give back later.
+// take gives a token amount more, and reports false if it may not have that. The caller must give it back later.
 func (s *shares) take(p *access.Principal, amount int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

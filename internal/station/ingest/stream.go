@@ -25,10 +25,10 @@ type stream struct {
 	conn
 	nextBatch func([]byte) (batch.Message, bool, error)
 	ackForm   batch.AckForm
-	window    atomic.Int64 // the weight of its offers, which the logic lessens
+	window    atomic.Int64 // the weight of its offers, which the logic lowers as their readings get statuses
 
-	late     reading.Second // as its header stated it
-	outdated bool           // it has ended because that is too short
+	late     reading.Second // the late_s that the stream's header stated
+	outdated bool           // the stream has been ended because late_s has since been raised
 }
 
 var protocols = []string{batch.Protocol, batch.ThirdProtocol, batch.SecondProtocol, batch.FirstProtocol}
@@ -102,7 +102,7 @@ func (st *stream) takeOver(w http.ResponseWriter, r *http.Request, protocol stri
 	return err
 }
 
-// take ends the stream at a malformed batch.
+// take decodes the complete batches at the start of b, and returns the rest. A malformed batch ends the stream.
 func (st *stream) take(b []byte, h *harvest) []byte {
 	for {
 		m, complete, err := st.nextBatch(b)
@@ -133,8 +133,9 @@ func (st *stream) settle(o *offer) {
 	o.free()
 }
 
-// endIfOutdated ends a stream of the third version rather than call a reading delayed that is later than its header allows, because late_s has been raised.
-// Such readings are unknown, and get their codes on the sender's next stream.
+// endIfOutdated ends a stream of the protocol's third version if one of its readings was saved at a greater age than its header
+// allows, because late_s has been raised. That version's ack could not say so. The reading is called unknown, and gets its true
+// status on the sender's next stream.
 func (st *stream) endIfOutdated(o *offer) {
 	for i := 0; st.ackForm == batch.WithDelayed && i < len(o.statuses); i++ {
 		if o.statuses[i].Age() > st.late {
@@ -149,5 +150,6 @@ func (st *stream) full() bool {
 	return int(st.window.Load())+(len(st.out)+st.writing)/ackRunBytes >= streamWindow
 }
 
-// An outdated stream waits for no ack. An ack may take seconds, in which the sender would go on sending what nobody reads.
+// owed reports whether any batch waits for its ack. An outdated stream is closed without waiting: an ack may take seconds, in
+// which the sender would go on sending what nobody reads.
 func (st *stream) owed() bool { return !st.outdated && st.window.Load() > 0 }

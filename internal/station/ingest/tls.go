@@ -23,7 +23,7 @@ var errOverhead = errors.New("the sender's TLS records hold almost nothing")
 //
 // Package tls keeps a partial record when a read times out, which is all that reading needs. It writes only to memory here.
 type polledTLS struct {
-	net.Conn // which is closed, and has only its addresses left
+	net.Conn // the original connection, which is closed, and serves only for its addresses
 	conn     *conn
 	tls      *tls.Conn
 
@@ -61,7 +61,7 @@ func (s *polledTLS) write(b []byte) error {
 	return err
 }
 
-// Read is for package tls.
+// Read gives package tls the socket's bytes. It never waits: an empty socket is reported as a timeout.
 func (s *polledTLS) Read(b []byte) (n int, err error) {
 	if s.excess > maxExcessBytes {
 		return 0, errOverhead
@@ -77,7 +77,7 @@ func (s *polledTLS) Read(b []byte) (n int, err error) {
 	return n, err
 }
 
-// Write is for package tls.
+// Write takes package tls's records into the connection's buffer.
 func (s *polledTLS) Write(b []byte) (int, error) {
 	s.conn.out = append(s.conn.out, b...)
 	return len(b), nil

@@ -9,7 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// listWriters tells a sender where each reading need not be forwarded.
+// listWriters serves the table by which a sender can send each reading straight to its group's writer.
 func (s *Server) listWriters(w http.ResponseWriter, r *http.Request) {
 	writers := s.askWriters(r.Context())
 	if writers.Cluster == "" {
@@ -17,7 +17,7 @@ func (s *Server) listWriters(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(writers) // The sender has gone.
+	_ = json.NewEncoder(w).Encode(writers) // An error means that the sender has gone.
 }
 
 func (s *Server) askWriters(ctx context.Context) api.Writers {

@@ -37,7 +37,8 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 		}
 	}
 	for _, leader := range acks.Leaders {
-		// Any station without a vote may have been stolen, and would lose the readings that it was sent.
+		// Only a station with a vote is believed about who leads. Any other may have been stolen, and would lose the readings
+		// that it was sent. If a member names a leader that the view lacks, that station is asked, and then believed.
 		isNamed := func(q *sendQueue) bool { return q.group == leader.Group && q.named == from }
 		switch name := leader.Station.Name(); {
 		case !r.hasVote(from, leader.Group) && !slices.ContainsFunc(r.queues, isNamed):
@@ -58,8 +59,9 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 	}
 }
 
-// mayAnswer reports whether a station's ack of a batch counts. A member of an earlier log may give it, and those of a distant group are not known.
-// There the proof is that the station knows the id.
+// mayAnswer reports whether a station's ack of a batch counts. Besides the leader, any station with a part in the group may give
+// it, since batches are passed on to the members of earlier epochs. The members of a distant group are not known, and there the
+// only proof is that the station knows the batch's random id.
 func (r *Router) mayAnswer(from string, b *batch) bool {
 	return b.queue.leader == from || b.queue.named == from || r.isDistant(b.queue.group) || r.hasVote(from, b.queue.group) || r.View.HasPartIn(from, b.queue.group)
 }
@@ -71,7 +73,7 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 		switch {
 		case status.Age() > 0 && status.Age() <= schedule.MaxDelay, status == ownership.NotTaken:
 		case status == ownership.MayBeLost && b.through != 0:
-		case status == reading.Expired && !b.lent && !r.isAtHome(b, i): // The second may have had a longer late_s at its owner.
+		case status == reading.Expired && !b.lent && !r.isAtHome(b, i): // The reading is sent on to its home, where its second may have had a longer late_s.
 			ack.Statuses[i] = ownership.NotOwner
 		case status > reading.Expired && status != ownership.NotOwner && (status != ownership.BySecond || !b.delayed):
 			defined = false
@@ -100,13 +102,15 @@ func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
 	}
 }
 
-// isAtHome reports false if a batch has an i'th reading, of another group's cell.
+// isAtHome reports whether the batch's group is a home of its i'th reading's cell, at some time from the reading's second on. It
+// is also true if the batch has no such reading.
 func (r *Router) isAtHome(b *batch, i int) bool {
 	c := r.View.City
 	return i >= len(b.origins) || slices.Contains(r.View.Homes.Since(c.Shard(b.contents.At(i).Cell(&c.Grid, b.block)), b.contents.SecondOf(i)), b.queue.group)
 }
 
-// hurry sends redirected readings on at once. If they waited for the seal, there would be no time to find their group's leader.
+// hurry sends the redirected readings of a second and a block on at once. If they waited for the seal, there would be no time to
+// find their new group's leader.
 func (r *Router) hurry(now node.Now, second reading.Second, block packed.Block) {
 	for _, q := range r.queues {
 		for _, b := range q.batches {

@@ -10,8 +10,9 @@ import (
 // ages tells three kinds of readings apart, at one time. A live reading can be saved in its own second, and a delayed reading in a later second.
 // An old reading can only be looked up. The kind is a guess from the clock, for batching and shedding: a group's writer decides.
 type ages struct {
-	live    reading.Second // the newest second whose grace is over. A writer that is behind may still save its readings.
-	delayed reading.Second // likewise for late_s
+	// the oldest second that is live; its grace is over, but a writer that is behind may still save it
+	live    reading.Second
+	delayed reading.Second // the oldest second that is delayed; its late_s is over, but such a writer may still save it
 }
 
 func (r *Router) ages(now node.Now) ages {
@@ -29,18 +30,20 @@ func (a ages) key(second reading.Second, l *lane) batchKey {
 	return batchKey{second: second, lane: l}
 }
 
-// NoteGrant learns up to when the view has every raise of late_s. A raise that is committed after a grant's ceilings begins well after they were set.
+// NoteGrant works out up to which second the view is sure to have every raise of late_s. A grant says how many raises there were
+// when its ceilings were set, and any later raise begins well after that time.
 func (r *Router) NoteGrant(g *wire.Grant) {
 	if g.LaterGraces <= len(r.View.City.Schedule.Later()) {
 		r.lateKnownBefore = max(r.lateKnownBefore, g.Ceilings.Short-epoch.ShortCeilingMS/1000)
 	}
 }
 
-// KnowsLate reports whether the view is sure to have a second's late_s. Otherwise only its epoch can tell that it has expired.
+// KnowsLate reports whether the view is sure to have a second's late_s. If not, only the second's epoch can tell that a reading
+// of it has expired.
 func (r *Router) KnowsLate(second reading.Second) bool { return second < r.lateKnownBefore }
 
 // Offered counts the readings of an offer that are not new live ones.
 type Offered struct {
 	Delayed, Old int
-	ShedAgain    int // live ones that were shed before, and now are again
+	ShedAgain    int // live readings that were shed before, and now are again
 }

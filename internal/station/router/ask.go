@@ -13,8 +13,9 @@ type Asked struct {
 	Record packed.Record
 }
 
-// Ask has a group look up some readings of a block, without waiting for a round. Through is as in wire.ForwardedBatch.
-// It calls done exactly once, with ownership.NotTaken for each that the group has not saved, and never will.
+// Ask has a group look up some readings of a block, without waiting for a round. through is the last second in which the group
+// may have been their home, or 0. Ask calls done exactly once, with ownership.NotTaken for each reading that the group has not
+// saved, and never will.
 func (r *Router) Ask(now node.Now, group city.GroupID, through reading.Second, block packed.Block, readings []Asked, done func([]reading.Status)) {
 	req := r.requests.add(&request{statuses: make([]reading.Status, len(readings)), offered: now.Mono, own: true, asks: true, done: done})
 	key := batchKey{lane: r.laneOf(group, block), lent: true, through: through, delayed: true}

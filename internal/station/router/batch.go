@@ -21,9 +21,9 @@ const fullBatch = 1 << 12
 type batchKey struct {
 	*lane
 	second  reading.Second
-	lent    bool           // as in wire.ForwardedBatch
-	through reading.Second // likewise
-	delayed bool           // they are of earlier seconds
+	lent    bool           // the batch is another group's question, and is only looked up (see wire.ForwardedBatch)
+	through reading.Second // for a question, the last second in which the group may have been the readings' home
+	delayed bool           // the readings are of earlier seconds than second
 }
 
 // A batch is packed readings on their way to a group, and the request that each of them came in.
@@ -34,10 +34,10 @@ type batch struct {
 	origins []origin // one for each reading
 	kind    kind
 	stage   stage
-	resent  bool // to the same leader
+	resent  bool // it has been sent again to the same leader
 
 	id       uint64
-	contents packed.Batch   // once it is no longer being filled
+	contents packed.Batch   // its packed readings, once it is no longer being filled
 	neededBy reading.Second // it is sent before the seal of this second
 	sentAt   time.Duration
 	ackDue   time.Duration
@@ -48,8 +48,8 @@ type batch struct {
 // An origin is a request's number, and a reading's position in the request.
 type origin struct{ request, position int32 }
 
-// newIDs returns a source of ids for batches. An ack needs the id, so only a station that was sent a batch may be able to tell it.
-// And an ack for a batch of an earlier run may still be on its way, and must match none of this run's.
+// newIDs returns a random source of ids for batches. An ack needs the id, so no station that was not sent a batch may be able to
+// guess it. And an ack for a batch of an earlier process may still be on its way, and must match none of this one's.
 func newIDs(run, secret uint64) *rand.ChaCha8 {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], run)
@@ -103,8 +103,9 @@ func (r *Router) add(now node.Now, key batchKey, second reading.Second, record p
 	return true
 }
 
-// addUsual adds live readings, of times from first to last, for as long as add would only append and count them. It returns how
-// many. Nearly all readings go this way, and without add's other cases the loop keeps its values in registers.
+// addUsual is the fast path of add. It adds live readings whose times are from first to last, and stops at the first for which
+// add would do more than append and count. It returns how many it has added. Nearly all readings go this way, and without add's
+// other cases the loop keeps its values in registers.
 func (r *Router) addUsual(all []located, readings []reading.Reading, first, last int64, req *request, position int32) (n int) {
 	readings = readings[:min(len(readings), maxHeld-r.held)]
 	all = all[:len(readings)]
@@ -126,7 +127,8 @@ func (r *Router) addUsual(all []located, readings []reading.Reading, first, last
 	return n
 }
 
-// batchFor puts the batch that is being filled for a key in its lane's slot. It returns nil if there is no room for one.
+// batchFor finds or begins the batch that is being filled for a key, and puts it in its lane's slot. It returns nil if there is
+// no room for another batch.
 func (r *Router) batchFor(now node.Now, key batchKey) *batch {
 	b, slot := r.displaced[key], key.slot()
 	if b != nil {
@@ -196,8 +198,8 @@ func (r *Router) close(b *batch) {
 	}
 }
 
-// finish ends a batch with the statuses of an ack, or with the same for all if that is nil.
-// Readings that went to the wrong group are put in another batch.
+// finish ends a batch, and gives its readings the statuses in ack, or the status all if ack is nil. Readings that went to the
+// wrong group are put in another batch, and unknown ones are kept.
 func (r *Router) finish(now node.Now, b *batch, all reading.Status, ack *wire.Ack) {
 	var statuses []reading.Status
 	if ack != nil {
@@ -216,7 +218,7 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, ack *wire.Ac
 		}
 		switch {
 		case req.asks:
-		case status == ownership.NotTaken && b.lent && !ack.Late: // With a late_s, the home can still save it.
+		case status == ownership.NotTaken && b.lent && !ack.Late: // The borrower never took the slot. Without a late_s the reading is late; with one, the home can still save it.
 			status = reading.Late
 		case status == reading.Unknown:
 			r.keep(now, b.queue, keptReading{b.contents.SecondOf(i), b.block, b.contents.At(i)})
@@ -266,7 +268,8 @@ func (r *Router) redirect(now node.Now, b *batch, i int, req *request, ack *wire
 		if !isLent {
 			r.routes.noteNotHome(cell, second, asked)
 		}
-		// If one candidate has sealed the second without the shard, and no later move reaches it, the other's word is the last.
+		// If one of a moving shard's two possible homes has sealed the second without the shard, and no later move reaches that
+		// second, the other's answer is final.
 		isLast := status == ownership.NotTaken && homes.Has(asked) && homes.Bounded
 		key.lane, key.lent = r.laneOf(r.routes.owner(cell, record.Vehicle, second), b.block), req.asks || (isLent || isLast) && !ack.Late
 	}

@@ -9,17 +9,17 @@ const (
 	leastDrop = 1.3
 )
 
-// A demandDrop notices the end of a surge in the readings' own times.
+// A demandDrop notices the end of a surge, from the times of the readings themselves.
 //
-// The share that is shed is reckoned from past rounds, and a writer's reaches its routers later still. By itself it would go on
-// for a second or two after the surge, against readings for which there is room.
+// The share of vehicles that is shed is worked out from past rounds, and a writer's share reaches its routers later still. By
+// itself, shedding would go on for a second or two after the surge, and turn away readings for which there is room.
 type demandDrop struct {
 	tallies [2 * dropSeconds]tally // by second, in a ring
 	first   reading.Second
-	by      [dropSeconds]float64 // from first on: the factor by which the demand has fallen, or 1
+	by      [dropSeconds]float64 // for each second from first on: the factor by which the demand has fallen, or 1
 }
 
-// A tally is of one second's readings.
+// A tally counts one second's readings, and adds up their milliseconds within the second.
 type tally struct {
 	second        reading.Second
 	count, millis int
@@ -62,7 +62,8 @@ func (e *demandDrop) note(readings []reading.Reading, oldestLive reading.Second)
 	}
 }
 
-// ease returns the share of a second's vehicles to shed, so that as many readings are taken as with some share before the demand fell.
+// ease lowers the share of a second's vehicles that is shed if the demand has fallen, so that as many readings are taken as
+// before.
 func (e *demandDrop) ease(shed reading.Share, second reading.Second) reading.Share {
 	if i := uint64(second - e.first); i < dropSeconds && e.by[i] > 1 {
 		return reading.Whole - reading.Share(min(float64(reading.Whole-shed)*e.by[i], float64(reading.Whole)))

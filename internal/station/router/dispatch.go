@@ -17,11 +17,12 @@ import (
 )
 
 const (
-	// A burst is as many readings for other stations as the uplink carries between a round's two steps, and at least leastBurst.
-	// It does not wait for a round. Each costs all who get it a wake-up, so an uplink of unstated width is taken for assumedUplink, in bytes a second.
+	// A burst does not wait for a round. It is as many readings for other stations as the uplink carries between a round's two
+	// steps, and at least leastBurst. Each burst costs all its receivers a wake-up, so an uplink of unstated width is taken to
+	// have assumedUplink bytes a second.
 	leastBurst, assumedUplink = 1 << 13, 200e6 / 8
-	// Only groups with at least this many count, and are sent to. A station that is fed from the whole city would otherwise send every group
-	// a handful of readings many times a round.
+	// Only groups with at least burstShare new readings count towards a burst, and are sent to. A station that is fed from the
+	// whole city would otherwise send every group a handful of readings many times a round.
 	burstShare = leastBurst / 16
 	// A batch goes to the same leader again after this much more than a round, in case it was lost.
 	resendAfter = 550 * time.Millisecond
@@ -34,18 +35,20 @@ type sendQueue struct {
 	group         city.StationID
 	batches       []*batch // oldest first
 	lanes         []*lane
-	held          int           // readings
+	held          int           // how many readings its batches have
 	added         int           // readings since the last flush
 	lately        float64       // readings before the last flush, decayed a little at each flush
 	blocked       int           // bytes that were due, but found the queue to the leader full
 	usedAt        time.Duration // when its newest batch was begun
-	suppliesUntil time.Duration // it has had delayed batches so lately that its writer may put off an ack
+	suppliesUntil time.Duration // until then its writer may treat this router as a late feed's supplier, and put off its acks
 
-	refused       map[refusalKey]uint32        // of which the leader is yet to be told
-	shed          []shedTotal                  // of the seconds that may be open
-	shedLots      map[reading.Second][]shedLot // of delayed readings, of which it is yet to be told; nil for a second to write off
-	shedDue       bool                         // the counts do not wait for a round: a count is new or its second is closing, or the leader has changed
-	shedding      wire.Shedding                // what the leader has asked for
+	refused map[refusalKey]uint32 // counts of refused readings, of which the leader is yet to be told
+	shed    []shedTotal           // counts of shed readings, for the seconds that may be open
+	// shedLots has, by second, the lots of shed delayed readings of which the leader is yet to be told. A nil list asks the
+	// leader to write that second off.
+	shedLots      map[reading.Second][]shedLot
+	shedDue       bool          // the counts do not wait for a round: a count is new or its second is closing, or the leader has changed
+	shedding      wire.Shedding // what the leader has asked for
 	sheddingUntil time.Duration
 
 	writer       city.StationID // the last leader that was known, by whose rounds it commits
@@ -75,7 +78,7 @@ func (r *Router) findQueue(group city.StationID) *sendQueue {
 		if members := r.View.MembersOf(group); len(members) > 0 {
 			q.leader, q.writer = members[0].Name(), members[0]
 		} else if r.isDistant(group) {
-			r.wake = 0 // to look it up before the round
+			r.wake = 0 // The group must be looked up before the round.
 		}
 		r.queues = slices.Insert(r.queues, at, q)
 	}
@@ -196,13 +199,14 @@ func (r *Router) FlushThrough(now node.Now, second reading.Second, localOnly boo
 	}
 }
 
-// Dispatch sends all that is due, in one message to each peer, and gives up on the batches that have timed out.
+// Dispatch sends all that is due, in one message to each peer, and gives up on the batches that have timed out. which says for
+// which groups even unfilled batches are due.
 func (r *Router) Dispatch(now node.Now, which Flush) {
 	r.wake = rounds.Never
 	r.overdueAt = rounds.Never
 	var out outbox.Outbox[wire.Forward]
 	var distant lookup
-	for _, q := range slices.Clone(r.queues) { // a sender that is answered may offer more
+	for _, q := range slices.Clone(r.queues) { // The list is cloned, since a sender that is answered may offer more.
 		r.expire(now, q)
 		q.blocked = 0
 		local := q.leader == r.Self
@@ -269,11 +273,11 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 	queued, room := 0, limits.ForwardQueueBytes
 	if q.leader != r.Self && q.leader != "" {
 		queued = r.Env.Queued(q.leader)
-		room = r.QueueLimit() - queued // the rest wait here, where they can time out
+		room = r.QueueLimit() - queued // Further batches wait here, where they can time out.
 	}
 	// A batch is due if its second will have begun by the commit.
 	begun := reading.SecondOf(r.Schedule.Clock(now) + rounds.ForwardMargin.Milliseconds())
-	var round time.Duration // the leader's next
+	var round time.Duration // the leader's next commit
 	for _, b := range q.batches {
 		if b.second > begun {
 			continue
@@ -306,7 +310,8 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 			if flush && q.leader != r.Self {
 				r.lastRound = max(r.lastRound, round)
 			}
-			// The seal has a commit too, but a writer acknowledges a supplier's batches only in rounds.
+			// An ack is due after the leader's next round, or after the seal's own commit if that is sooner. But a writer
+			// acknowledges a supplier's batches only in rounds.
 			b.ackDue = round + ackTimeout
 			if b.second == r.Schedule.Sealing() && now.Mono >= q.suppliesUntil {
 				b.ackDue = min(round, r.Schedule.SealAt) + ackTimeout

@@ -37,7 +37,8 @@ func (r *routes) noteNotHome(cell grid.Cell, second reading.Second, group city.G
 	}
 }
 
-// hasOneHome reports whether a cell has had the same home in every second within the resend horizon. An older reading is a delayed one, or has expired.
+// hasOneHome reports whether a cell has had the same home in every second within the resend horizon, so that its lane can be
+// cached. An older reading is a delayed one, or has expired.
 func (r *routes) hasOneHome(cell grid.Cell) bool {
 	moves := r.view.Homes[r.view.City.Shard(cell)].Moves
 	return len(moves) == 0 || moves[len(moves)-1].Settled != 0 && moves[len(moves)-1].Settled < r.pruned-reading.Second(r.view.City.ResendHorizonS)-2
@@ -52,7 +53,8 @@ func (r *Router) FollowHomes() {
 	})
 }
 
-// homeOf returns the group that is thought to be a cell's home in the next second of arrival. Only that saves its delayed readings.
+// homeOf returns the group that is thought to be a cell's home in the next second of arrival. Only that group saves the cell's
+// delayed readings.
 func (r *Router) homeOf(cell grid.Cell) city.GroupID {
 	return r.routes.home(cell, r.Schedule.Sealing()+1)
 }

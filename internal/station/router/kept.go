@@ -125,7 +125,8 @@ func (r *Router) noteResent(k keptReading) {
 	}
 }
 
-// release forgets a reading that has been taken from its queue, and reports whether it still had to be forwarded.
+// release forgets a kept reading that has been taken from its queue. It reports whether the reading still had to be forwarded,
+// which it did unless a resend has saved it.
 func (r *Router) release(k keptReading) bool {
 	waited := r.kept[k.hash()] != nil
 	r.noteResent(k)
@@ -134,6 +135,7 @@ func (r *Router) release(k keptReading) bool {
 	return waited
 }
 
+// releaseIfResent forgets a kept reading if its sender's own resend has saved it, and reports whether it has.
 func (r *Router) releaseIfResent(k keptReading) bool { return r.kept[k.hash()] == nil && !r.release(k) }
 
 // advanceKept writes newly kept readings to the disk, and loads readings that are only on the disk, as far as memory allows.
@@ -168,7 +170,7 @@ func (r *Router) handOn(now node.Now, q *sendQueue) {
 	if len(q.kept) == 0 {
 		q.kept = nil
 		if len(r.kept) == 0 {
-			r.kept, r.newestKept = nil, 0 // A map never shrinks.
+			r.kept, r.newestKept = nil, 0 // A map never shrinks, so an empty one is dropped.
 		}
 		return
 	}

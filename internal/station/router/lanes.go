@@ -23,7 +23,7 @@ type lane struct {
 	filling [3]*batch
 	queue   *sendQueue
 	block   packed.Block
-	spares  [2][]*batch // the second are for delayed readings
+	spares  [2][]*batch // batches for reuse: for punctual readings, and for delayed ones
 }
 
 func (key batchKey) slot() **batch {
@@ -47,7 +47,8 @@ func (b *batch) reuse() {
 	}
 }
 
-// spare returns the oldest, so that all are used and none stays too large.
+// spare returns an empty batch for the key. It reuses the lane's oldest spare, so that all are used in turn and none stays too
+// large.
 func (key batchKey) spare() *batch {
 	spares := key.sparesLike()
 	if len(*spares) == 0 {
@@ -70,7 +71,7 @@ func (r *Router) laneOf(group city.StationID, block packed.Block) *lane {
 	return l
 }
 
-// A located reading is packed. It has no lane if it is invalid.
+// A located reading has been packed, and its lane has been found. The lane is nil if the reading is invalid.
 type located struct {
 	lane   *lane
 	second reading.Second
@@ -81,7 +82,7 @@ type located struct {
 // does nothing else, the processor overlaps the chains of many readings.
 const locatedAtOnce = 64
 
-// locate locates the first of some readings, and returns how many.
+// locate fills all with the first locatedAtOnce of some readings, and returns how many it has done.
 func (r *Router) locate(all *[locatedAtOnce]located, readings []reading.Reading, ages ages) int {
 	g, n := &r.View.City.Grid, min(len(readings), len(all))
 	for i := range n {
@@ -124,7 +125,8 @@ func (r *Router) findLane(cell grid.Cell, block packed.Block, vehicle uint64, se
 	return r.laneOf(r.routes.owner(cell, vehicle, second), block)
 }
 
-// homeLanes remembers the lanes of the cells that have not lately moved. Cells that are known to have been lent are kept apart.
+// homeLanes is a cache of each cell's lane, for the cells whose home has not lately changed. Cells that are known to have loans
+// are kept apart, in lent.
 type homeLanes struct {
 	pages []*[pageCells]*lane
 	lent  map[grid.Cell]*lentCell
@@ -142,7 +144,7 @@ func newHomeLanes(g *grid.Grid) homeLanes {
 	return homeLanes{make([]*[pageCells]*lane, g.Cells()/pageCells+1), map[grid.Cell]*lentCell{}}
 }
 
-// of returns nil if it does not have a cell's.
+// of returns a cell's cached lane, or nil.
 func (h *homeLanes) of(cell grid.Cell) *lane {
 	if page := h.pages[cell/pageCells]; page != nil {
 		return page[cell%pageCells]
@@ -157,7 +159,7 @@ func (h *homeLanes) set(cell grid.Cell, l *lane) {
 	h.pages[cell/pageCells][cell%pageCells] = l
 }
 
-// noteLent may be given a cell that the grid lacks.
+// noteLent records a cell's transfers. It ignores a cell beyond the grid, which a faulty ack may name.
 func (h *homeLanes) noteLent(cell grid.Cell, transfers []ownership.Transfer) {
 	if int(cell/pageCells) < len(h.pages) {
 		h.lent[cell] = &lentCell{transfers: transfers}
@@ -165,7 +167,7 @@ func (h *homeLanes) noteLent(cell grid.Cell, transfers []ownership.Transfer) {
 	}
 }
 
-// forget is for when homes have changed.
+// forget empties the cache of lanes, when the homes have changed.
 func (h *homeLanes) forget() {
 	clear(h.pages)
 	for _, lent := range h.lent {

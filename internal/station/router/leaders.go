@@ -20,7 +20,8 @@ const (
 	// An ack is overdue this long after its commit, and the router then looks for a new leader.
 	// That leaves time to find one, and to send again, before the seal.
 	ackTimeout = 120 * time.Millisecond
-	// A member that was asked says so by itself if it takes the lead within WatchLease. So a leader that is merely slow causes few questions.
+	// A member that was asked for the leader replies by itself if it becomes the leader within WatchLease. So a leader that is
+	// merely slow causes few questions.
 	WatchLease = 30 * time.Second
 )
 
@@ -63,7 +64,7 @@ func (r *Router) SetLeader(now node.Now, group city.StationID, leader string) {
 			r.setStage(b, ready)
 			b.resent = false
 		}
-		// A round may have been missed, and a seal may be waiting.
+		// Send at once: a round may have been missed, and a seal may be waiting.
 		if b.second <= r.Schedule.Second(now) {
 			r.close(b)
 		}
@@ -75,7 +76,7 @@ func (r *Router) ApplyGroups(now node.Now, rows map[city.StationID]view.Group) {
 	for _, q := range r.queues {
 		if _, changed := rows[q.group]; changed {
 			r.forgetFormerLeader(now, q)
-			q.watchedUntil = 0 // A new member has not been asked.
+			q.watchedUntil = 0 // Ask again, since a new member has not been asked.
 		}
 	}
 }

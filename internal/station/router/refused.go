@@ -15,8 +15,9 @@ import (
 	"github.com/gridline/gridline/internal/station/outbox"
 )
 
-// Every status reaches its sender through a router, wherever it was decided. So that is where the readings that are turned away
-// for their time are counted, each time that a sender is told so. They count in the present second, for the group that has their slot now.
+// This file counts the readings that are refused for their time, so that frames can say how much traffic they lack. Every status
+// reaches its sender through a router, wherever it was decided. So the router counts a reading each time that its sender is told
+// late, early or expired. It counts in the present second, for the group that has its slot now.
 
 // A refusalKey is what refused readings are counted by.
 type refusalKey struct {

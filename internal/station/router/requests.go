@@ -11,10 +11,12 @@ import (
 type request struct {
 	statuses []reading.Status
 	pending  int
-	tellAt   int // progress is next told when no more are pending, since a request may be in a thousand batches
+	// progress is next told when no more than tellAt readings are pending. A request may be in a thousand batches, and is not
+	// told of each.
+	tellAt   int
 	number   int32
-	own      bool // no sender waits for them: they are kept readings, or else
-	asks     bool // they are only to be looked up
+	own      bool // the request is the router's own, and no sender waits: it has kept readings, or a question
+	asks     bool // the request is a question, whose readings are only looked up
 	offered  time.Duration
 	progress func(pending int) // may be nil
 	done     func([]reading.Status)

@@ -1,12 +1,22 @@
-// Package router takes readings from senders, packs them into batches, and forwards each batch to the leader of
-// the group that owns its slots. It holds a reading until that leader has acknowledged it, or until a timeout.
+// Package router takes readings from senders, packs them into batches, and forwards each batch to the leader of the group that
+// owns its slots. It holds a reading until that leader has acknowledged it, or until a timeout.
 //
-// Nothing that is acknowledged depends on a router's disk (kept.go), and all that it knows about owners and leaders is a guess. It may send a batch
-// twice, or to the wrong group. That is safe, since only a group's ledger calls a reading saved or late, and
+// Nothing that is acknowledged depends on a router's disk (kept.go), and all that it knows about owners and leaders is a guess.
+// It may send a batch twice, or to the wrong group. That is safe, since only a group's ledger calls a reading saved or late, and
 // only from entries that are committed.
 //
-// In this package a group's leader is its writer. A reading is live while its second is not sealed, delayed while late_s can still
-// save it, and old after that, when it can only be looked up.
+// # Words
+//
+//   - A group's leader is its writer. A station has a vote in a group if it may become the leader.
+//   - A reading is live while its second is not sealed, delayed while late_s can still save it, and old after that, when it can
+//     only be looked up.
+//   - A block is a square of neighbouring cells (package packed). A lane is the batches for one group in one block.
+//   - A transfer is a loan of some of a cell's slots, for a range of seconds.
+//   - A reading is held while its sender waits for its status. It is kept if the sender was told unknown, and the router goes on
+//     trying by itself.
+//   - A lot counts some delayed readings of one second that were shed, and names a few of them. A lot of package kept is
+//     something else: a file of kept readings.
+//   - A distant group is one that the station's partial view lacks.
 package router
 
 import (
@@ -39,13 +49,13 @@ const (
 type Config struct {
 	Self     string // the station's name
 	Run      uint64 // random, and different each time that the station starts
-	Secret   uint64 // likewise, and known to no other node
+	Secret   uint64 // random too, and known to no other node
 	Env      node.Env
 	View     *view.View
 	Schedule *rounds.Schedule
 	Quota    *admission.Quota // optional
 
-	// Queue has the kept readings, and KeptInMemory of them are in memory too, by default MaxKept.
+	// Queue is where kept readings are on disk. Up to KeptInMemory of them, by default MaxKept, are in memory too.
 	Queue        *kept.Store
 	KeptInMemory int
 
@@ -53,17 +63,18 @@ type Config struct {
 	ForwardLocal func(node.Now, *wire.Forward)
 	// QueueLimit returns the bytes in a peer's queue at which no more readings are added to it.
 	QueueLimit func() int
-	// Uplink returns its stated width in bytes a second, or 0.
+	// Uplink returns the stated width of the station's uplink in bytes a second, or 0.
 	Uplink func() float64
 	// Strained reports whether the station's work has lately had to wait.
 	Strained func() bool
-	// Crowded, if set, reports whether that was for cores that were full.
+	// Crowded, if set, reports whether the station's work has lately waited because the cores were full.
 	Crowded func() bool
 	// Asked, if set, is called when a writer asks for punctual readings to be shed.
 	Asked func()
 	// KnowsTime reports whether the clock is reliable enough to call a reading early or expired.
 	KnowsTime func(node.Now) bool
-	// IgnoresLeap, if set, reports whether the station does not go by a leap of its own clock.
+	// IgnoresLeap, if set, reports whether the station's clock has leapt ahead, and the station goes by the time without that
+	// leap.
 	IgnoresLeap func(node.Now) bool
 	// Answered is told the statuses of each request, and how long they took.
 	Answered func([]reading.Status, time.Duration)
@@ -77,9 +88,9 @@ type Counts struct {
 	Redirected  int // forwarded again, to another group
 	NotKept     int // called unknown, and then given up for lack of room or time
 
-	Late     int // refused, though a grace could have saved them
-	Misdated int // refused as early, or as older than any grace
-	Outside  int // the city
+	Late     int // refused as late or expired, at an age that a longer late_s could have saved
+	Misdated int // refused as early, or as older than any late_s allows
+	Outside  int // invalid, as for a position outside the city
 	schedule.Lateness
 }
 
@@ -93,25 +104,25 @@ type Router struct {
 	queues    []*sendQueue    // in order of group
 	recent    [256]*sendQueue // a cache of queues, by the low byte of the group
 	crowded   []*sendQueue    // the queues that have gained burstShare readings since their last flush
-	awaited   int             // the batches that have been sent, and wait for their acks
-	lastRound time.Duration   // for which batches have been forwarded
+	awaited   int             // how many batches have been sent, and wait for their acks
+	lastRound time.Duration   // when the last of the leaders commits to which a round has forwarded batches
 	wake      time.Duration
 	overdueAt time.Duration // when an ack is next overdue
 
 	batches    map[uint64]*batch   // all that are not done
 	displaced  map[batchKey]*batch // batches that can take more readings, but are not in their lanes' slots
 	ids        *rand.ChaCha8
-	held       int // readings
+	held       int // how many readings the batches have
 	heldOf     [kinds]int
 	kept       map[uint64]*kept.Lot // by the hash of each kept reading in memory; nil for a reading that a resend has saved
 	keptResent int                  // how many entries of kept are nil
-	newestKept reading.Second       // of all
+	newestKept reading.Second       // the newest second of any kept reading
 
-	lateKnownBefore reading.Second // a raise of late_s that the view lacks holds for no earlier second
+	lateKnownBefore reading.Second // the view is sure to have the late_s of the seconds before this one
 
-	sheddingUntil time.Duration // the latest of any queue whose leader has asked for something to be shed
+	sheddingUntil time.Duration // the latest sheddingUntil of any queue
 	shedLive      shedSet
-	roomInLots    int // for so many more readings, while the cores are full
+	roomInLots    int // how many more shed readings lots may count, while the cores are full
 	lotBudget     LotBudget
 	demandDrop    demandDrop
 }
@@ -132,13 +143,15 @@ func New(c Config) *Router {
 	}
 }
 
-// Offer takes a sender's readings, and calls done exactly once with the status of each. It does not
-// keep the slice. It sheds what it is told to, and what the groups' leaders have asked for.
+// Offer takes a sender's readings, and calls done exactly once with the status of each. It does not keep the slice. It sheds the
+// readings that shedding names, and those that their groups' leaders have asked for. It returns how many were of each kind, for
+// admission control.
 func (r *Router) Offer(now node.Now, readings []reading.Reading, shedding wire.Shedding, done func([]reading.Status)) Offered {
 	return r.OfferWithProgress(now, readings, shedding, nil, done)
 }
 
-// OfferWithProgress is Offer, and until it calls done also tells progress, to within an eighth, how many readings still wait for their status.
+// OfferWithProgress is like Offer. Until it calls done, it also tells progress how many readings still wait for their status,
+// each time that this has fallen by an eighth.
 func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, shedding wire.Shedding, progress func(int), done func([]reading.Status)) (offered Offered) {
 	req := r.requests.add(&request{statuses: make([]reading.Status, len(readings)), offered: now.Mono, progress: progress, done: done})
 	clock := r.Schedule.Clock(now)
@@ -162,26 +175,26 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 		if i == end {
 			end += r.locate(&ahead, readings[i:], ages)
 		}
-		if takesAll { // The last is left for the cases below.
+		if takesAll { // The fast path stops before the last located reading, so the cases below always have one.
 			i += r.addUsual(ahead[i%locatedAtOnce:], readings[i:end-1], usualFrom, newest, req, int32(i))
 		}
 		switch in, at := &readings[i], &ahead[i%locatedAtOnce]; {
 		case at.lane == nil:
 			req.statuses[i] = reading.Invalid
 			r.Counts.Outside++
-		case in.Time > newest && !r.KnowsTime(now): // If the clock is slow, this may be all the traffic that the road has.
+		case in.Time > newest && !r.KnowsTime(now): // If this clock is slow, such readings may be all the traffic that the road has.
 			req.statuses[i] = reading.Unknown
 			r.refuse(now, in)
 		case in.Time > newest && in.Time <= now.Wall+limits.MaxReadingAheadMS:
 			// Peers whose messages are held up seem to have slow clocks, so they cannot overrule this station's own.
 			req.statuses[i] = reading.Unknown
-			if r.IgnoresLeap != nil && r.IgnoresLeap(now) { // The leap may be true, and then this is all the traffic.
+			if r.IgnoresLeap != nil && r.IgnoresLeap(now) { // The leap may be true, and then such readings are all the traffic.
 				r.refuse(now, in)
 			}
 		case in.Time > newest:
 			req.statuses[i] = reading.Early
 			r.refuse(now, in)
-		case in.Time < 0 || in.Time < oldest && r.KnowsTime(now): // Otherwise the leader decides: a station in no group has no clock but its own.
+		case in.Time < 0 || in.Time < oldest && r.KnowsTime(now): // With the time in doubt, the leader decides instead: a station in no group has no clock but its own.
 			req.statuses[i] = reading.Expired
 			r.refuse(now, in)
 		case in.Time >= liveFrom && !r.Quota.TakeLive(r.demandDrop.ease(shedding.Vehicles, at.second), in.Vehicle):
@@ -228,7 +241,8 @@ func (r *Router) OfferWithProgress(now node.Now, readings []reading.Reading, she
 	return offered
 }
 
-// oldBefore returns the newest second whose grace is over. A leader that is behind may still save readings of that one.
+// oldBefore returns the newest second whose grace is over, which is the oldest that counts as live. A leader that is behind may
+// still save its readings as punctual ones.
 func (r *Router) oldBefore(now node.Now) reading.Second {
 	return r.Schedule.Sealable(r.Schedule.Clock(now))
 }
@@ -236,7 +250,7 @@ func (r *Router) oldBefore(now node.Now) reading.Second {
 // Held returns how many readings wait for their status, and in how many batches.
 func (r *Router) Held() (readings, batches int) { return r.held, len(r.batches) }
 
-// ApplyPlan expects changes to the plan to be in force from the next second on.
+// ApplyPlan updates the routes, on the guess that changes of the plan are in force from the next second on.
 func (r *Router) ApplyPlan(now node.Now, changes view.Changes[grid.Cell, view.CellPlan]) {
 	from := r.Schedule.Second(now) + 1
 	for cell := range changes.Put {

@@ -47,7 +47,8 @@ func ownerBy(transfers []ownership.Transfer, home city.StationID, vehicle uint64
 	return home
 }
 
-// expect assumes that a cell's plan is in force from a second on.
+// expect assumes that a cell's plan is in force from a second on: transfers that the plan no longer has end there, and new ones
+// begin there.
 func (r *routes) expect(cell grid.Cell, from reading.Second) {
 	plan := r.view.Plan[cell]
 	var transfers []ownership.Transfer

@@ -19,15 +19,17 @@ import (
 // nothing was done with them. A leader that is short of capacity says so in its acks, and its routers shed for it.
 
 const (
-	// maxHeldOld bounds the readings that wait for a lookup, so that a backlog never fills a sender's stream.
+	// maxHeldOld bounds the old readings that wait for a lookup, so that a backlog never fills a sender's stream.
 	maxHeldOld = 1 << 15
-	// maxHeldDelayed does the same for delayed readings. They also leave half of a group's room to live ones.
+	// maxHeldDelayed bounds the delayed readings that wait, for the same reason. They also leave half of a group's room to live
+	// readings.
 	maxHeldDelayed = 1 << 20
 	// An old reading is urgent once a third of its resend horizon has passed. That leaves its sender a few more tries.
 	urgentDivisor = 3
-	// SheddingLease is how long what a leader has asked for lasts, since a router that sheds everything gets no more acks.
+	// SheddingLease is for how long a leader's request to shed holds. It must run out by itself, since a router that sheds
+	// everything gets no more acks.
 	SheddingLease = 1500 * time.Millisecond
-	// A writer on crowded cores whose ack is this much overdue is too far behind to ask for anything.
+	// If the cores are full and an ack is stuckAfter overdue, its writer is too far behind even to ask for shedding.
 	stuckAfter = 750 * time.Millisecond
 	// Old readings that are shed are counted only if they belong to the last countedSeconds seconds, which a writer that is behind may still
 	// have open. A count takes a message to the group, so shedding a resend would otherwise cost as much as forwarding it.
@@ -36,7 +38,8 @@ const (
 	minRefusedShare = 1e-4
 )
 
-// sheds reports whether a reading is to be shed for the sake of its group's leader, or because it is old.
+// sheds reports whether a reading is to be shed: a live one at its leader's request, and a delayed or an old one also for this
+// station's own sake. own is what this station sheds.
 func (r *Router) sheds(now node.Now, own wire.Shedding, key batchKey, vehicle uint64, old, urgent bool) bool {
 	var leader wire.Shedding
 	if now.Mono < key.queue.sheddingUntil {
@@ -70,8 +73,9 @@ func (r *Router) noteShedding(now node.Now, from string, asked wire.Shedding) {
 	}
 }
 
-// spareIfStuck sheds all of a group's readings until its writer answers, or a batch that it has long had is given up.
-// More would only put it further behind, and come back unknown, to be sent again.
+// spareIfStuck sheds all of a group's readings if a batch's ack is long overdue on full cores. That lasts until the writer
+// answers, or the batch is given up. More readings would only put the writer further behind, and come back unknown, to be sent
+// again.
 func (r *Router) spareIfStuck(now node.Now, q *sendQueue, b *batch) {
 	if now.Mono > b.ackDue+stuckAfter && r.Crowded != nil && r.Crowded() {
 		q.shedding, q.sheddingUntil = wire.Shedding{Vehicles: reading.Whole, Delayed: reading.Whole, Old: true}, b.deadline
@@ -104,8 +108,9 @@ func (r *Router) Shed(now node.Now, readings []reading.Reading) []reading.Status
 	return statuses
 }
 
-// Refused counts readings that were never decoded as shed in the present second. It places them where like, a sample that their sender has lately sent,
-// lies. Without a sample it divides them among the groups as the last readings were divided, or else gives them all to the station's own group.
+// Refused counts readings that were never decoded as shed in the present second. Their places are unknown, so it takes them to
+// lie where the readings of like do, a sample that their sender has lately sent. Without a sample it divides them among the
+// groups as the last readings were divided, or else gives them all to the station's own group.
 func (r *Router) Refused(now node.Now, own city.StationID, readings int, like []reading.Reading) {
 	for i := range like {
 		if r.View.City.Grid.Box.Contains(like[i].Position) {
@@ -153,11 +158,12 @@ func (r *Router) countShedOffered(now node.Now, q *sendQueue, in *reading.Readin
 type shedTotal struct {
 	wire.ShedCount
 	cells frame.ShedCells
-	told  bool // to the present leader
+	told  bool // the present leader has been sent this total
 }
 
-// countShed remembers to tell a group's leader of a reading that was shed, so that its second is not mistaken for one with little traffic.
-// The caller adds to the second's cells any readings that are no fair sample.
+// countShed adds readings to the count that tells a group's leader how many of a second were shed, so that the second is not
+// mistaken for one with little traffic. It returns the second's counts by cell, to which the caller adds any readings that are no
+// fair sample.
 func (q *sendQueue) countShed(second reading.Second, readings int) *frame.ShedCells {
 	for i := range slices.Backward(q.shed) {
 		if total := &q.shed[i]; total.Second == second {
@@ -170,15 +176,17 @@ func (q *sendQueue) countShed(second reading.Second, readings int) *frame.ShedCe
 	return &q.shed[len(q.shed)-1].cells
 }
 
-// wakeForShedCounts has the first count of each second sent at once, so that the second is marked even if the station dies before its round.
+// wakeForShedCounts has the first count of each second sent at once, so that the second's frame shows the shedding even if this
+// station dies before its round.
 func (r *Router) wakeForShedCounts(now node.Now) {
 	if slices.ContainsFunc(r.queues, func(q *sendQueue) bool { return q.shedDue }) {
 		r.wake = now.Mono
 	}
 }
 
-// sendShedCounts puts the totals that have changed in the leader's message. They get no ack, so each is kept for a new leader while one
-// could seal its second without calling that an outage. A total that both leaders log makes observed too low, which is the safe side.
+// sendShedCounts puts the totals that have changed in the leader's message. They get no ack. So each is kept, and sent to any new
+// leader, for as long as one could seal its second without calling that an outage. A total that two leaders log counts twice,
+// which can only understate what was observed.
 func (r *Router) sendShedCounts(now node.Now, q *sendQueue, out *outbox.Outbox[wire.Forward]) {
 	if len(q.shed) == 0 {
 		return
@@ -190,7 +198,7 @@ func (r *Router) sendShedCounts(now node.Now, q *sendQueue, out *outbox.Outbox[w
 		if total := &q.shed[i]; !total.told && q.leader != "" {
 			f := out.For(q.leader)
 			total.Cells = total.cells.Rows()
-			f.ShedCounts, total.told = append(f.ShedCounts, total.ShedCount), total.Second <= r.Schedule.Second(now) // A later one may be another epoch's.
+			f.ShedCounts, total.told = append(f.ShedCounts, total.ShedCount), total.Second <= r.Schedule.Second(now) // A future second may belong to another epoch, so it is told again.
 		}
 	}
 	settled := r.Schedule.Sealable(r.Schedule.Clock(now) - limits.RoutingTimeout.Milliseconds())

@@ -13,7 +13,10 @@ import (
 	"github.com/gridline/gridline/internal/station/outbox"
 )
 
-// A delayed reading that is shed counts against its own second, in a frame of its cell's home.
+// A delayed reading that is shed counts against its own second, in a frame of its cell's home. Most such readings are soon sent
+// again and saved. So the router reports them in lots, each of which names a few readings, and the writer cancels a lot once
+// those are saved (station/sheddelayed.go). If even that would cost too much, the writer is told to write the second off: it then
+// counts as not observed at all.
 
 const (
 	// The first lot of a second in each round has firstLot readings, and each further lot twice as many as the last.
@@ -21,16 +24,17 @@ const (
 	// A group is told of the lots of lotSecondsPerRound seconds in a round, newest first. The
 	// other seconds' lots go on growing, so a backlog of hours costs little to shed.
 	lotSecondsPerRound = 32
-	// Lots may take this part of a stated uplink, and save it up for lotsSavedUp.
+	// Lots may take the fraction lotsPart of a stated uplink, and can save that up for lotsSavedUp.
 	lotsPart, lotsSavedUp = 0.1, 2 * time.Second
 	// A lot takes about lotBytes of a message, and rowBytes more for each cell and class.
 	lotBytes, rowBytes = 90, 7
-	// Delayed readings lie in so many seconds and cells that nearly each has a row of its own, which takes more CPU than to save it.
-	// So on full cores a round's lots have room for one reading in lotsDivisor of a second's intake, and at least leastInLots. It adds up for lotRounds.
+	// Delayed readings lie in so many seconds and cells that nearly each needs a row of its own, which takes more CPU than to
+	// save it. So while the cores are full, each round adds room in lots for only one in lotsDivisor of a second's intake, and
+	// for at least leastInLots readings. Unused room adds up for lotRounds rounds.
 	lotsDivisor, leastInLots, lotRounds = 40, 100, 8
 )
 
-// A LotBudget keeps lots from filling the uplink whose shortage has made them. The zero value has been saved up.
+// A LotBudget is a token bucket that keeps lots from filling the uplink whose shortage has caused them. The zero value is full.
 type LotBudget struct{ spentUntil time.Duration }
 
 // Take reports whether an uplink has room for the given number of copies of a lot. width is in bytes a second, and 0 if it is not stated.
@@ -57,7 +61,8 @@ func (r *Router) addRoomInLots(intake int) {
 	r.roomInLots = min(r.roomInLots+room, lotRounds*room)
 }
 
-// countShedDelayed ignores a reading that is punctual, or late. If the lots have no room for it, the writer is told to write its second off.
+// countShedDelayed adds a shed reading to a lot of its second, unless it is punctual or too old to be saved. If the lots have no
+// room for it, the writer is told to write that second off.
 func (r *Router) countShedDelayed(ages ages, second reading.Second, block packed.Block, record packed.Record) {
 	if second > ages.live || second <= ages.delayed {
 		return

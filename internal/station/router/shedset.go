@@ -10,7 +10,7 @@ import (
 const (
 	// A shedSet remembers twice the station's intake of each second, within these bounds.
 	minShedPerSecond, maxShedPerSecond = 1 << 10, 1 << 18
-	// When more has been shed, it remembers nothing for floodSeconds.
+	// When more has been shed, that is a flood, and the set remembers nothing for floodSeconds.
 	floodSeconds = 5
 )
 
@@ -24,14 +24,16 @@ var shedSeed = maphash.MakeSeed()
 // But to remember a reading costs several times as much as to shed it. A station that did so throughout a flood would
 // fall behind its senders, whatever it shed. So in a flood every copy counts, which can only make observed too low.
 type shedSet struct {
-	hashes     map[reading.Second]map[uint64]struct{}
-	intake     int  // live readings a second
-	crowded    bool // the cores are short, so beyond the first few it remembers only if many have come again
+	hashes map[reading.Second]map[uint64]struct{}
+	intake int // live readings a second
+	// crowded says that the cores are full. Beyond minShedPerSecond readings, the set then goes on remembering only if many have
+	// come again.
+	crowded    bool
 	repeats    int
-	floodUntil reading.Second // the first that is remembered again
+	floodUntil reading.Second // the first second that is remembered again after a flood
 }
 
-// add reports false if the set has the reading already.
+// add notes a shed reading, and reports whether it is new. During a flood every reading counts as new.
 func (s *shedSet) add(second reading.Second, r *reading.Reading) bool {
 	return second < s.floodUntil || s.remember(second, r)
 }
