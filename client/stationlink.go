@@ -97,7 +97,11 @@ func (r *route) pick(now time.Time, notAt *stationLink) *stationLink {
 	if working == nil && avoidedCount == mostAvoided {
 		working = r.pickScout(now, notAt)
 	}
-	return cmp.Or(working, avoided, last)
+	picked := cmp.Or(working, avoided, last)
+	if picked != nil && picked.stream == nil { // It was the scout, which has just been replaced.
+		return r.pick(now, notAt)
+	}
+	return picked
 }
 
 // staysAtWriter reports whether a resend goes to the station that has just failed it. Any other would only forward it there.
