@@ -1,6 +1,7 @@
 """Prints two weeks of made-up readings as CSV. A week ago, the limit on the high street fell from 50 to 30 km/h."""
 
-import datetime, random
+import datetime
+import random
 
 random.seed(1)
 today = datetime.datetime.combine(datetime.date.today(), datetime.time())

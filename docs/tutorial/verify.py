@@ -1,7 +1,11 @@
 """Works out the figures of the tutorial's two tables again from readings.csv, with DuckDB."""
 
-import csv, datetime, itertools, duckdb
+import csv
+import datetime
+import itertools
 from collections.abc import Callable
+
+import duckdb
 
 duckdb.sql("CREATE TABLE readings AS FROM 'readings.csv'")
 

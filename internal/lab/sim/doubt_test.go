@@ -214,7 +214,11 @@ func TestLateReadingsAreTakenOnceLostMachinesAreGivenUp(t *testing.T) {
 		c.Run(8 * s)
 		c.demandComplete(c.Second() - 5)
 		c.Run(time.Duration(lostAt+180-c.Second()) * s) // Senders then ask once more, and what was saved must not be late.
-		if before := c.view.Cluster.Archive.Before; before < archivable/binS*binS {
+		least := c.Second() - 60
+		if c.seed%4 < 2 {
+			least = archivable / binS * binS
+		}
+		if before := c.view.Cluster.Archive.Before; before < least {
 			c.violation("the archive has got only to %.0f", atSecond(before))
 		}
 		c.checkUnmarkedRows()
