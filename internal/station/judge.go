@@ -142,7 +142,7 @@ func (j *judge) passOverDoubt(own *ownSecond) {
 
 // mayLog reports whether the writer may log a reading of some age yet. Above epoch.FreeAge, either the epoch's row must allow the
 // age, which is its reach, or all three members must have synced a note of the second of arrival. So if the epoch's last seconds
-// are ever in doubt, the coordinators can tell how old their readings may be.
+// are ever in doubt, any one member can show by its notes whether the reach bounds their readings' ages (epoch/reach.go).
 func (j *judge) mayLog(age reading.Second) bool {
 	seat := j.writer.seat
 	return age <= epoch.FreeAge || age <= seat.Epoch().ReachAt(j.arrival.At) || j.arrival.At <= seat.Noted()

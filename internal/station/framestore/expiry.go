@@ -15,8 +15,8 @@ import (
 
 // An age is the second that counts as the present for the expiry of one series. The newest seal cannot serve: it is the word of
 // only two clocks, which may share a machine, and says nothing about other groups. So an age moves on with the station's
-// monotonic clock, but not beyond the newest second that the store has. When the group's own seals leap ahead, the age follows
-// them only once the frames from before the leap have been kept for their full time.
+// monotonic clock, though for frames never beyond Store.present. When the group's own seals leap ahead, the age follows them only
+// once the frames from before the leap have been kept for their full time.
 type age struct {
 	second reading.Second // 0 until the group has a frame
 	at     time.Duration  // when it was last moved on; 0 if never

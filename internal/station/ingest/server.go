@@ -16,7 +16,7 @@
 //   - An offer is one batch of a stream, or one MQTT message, from when it is decoded until it is acknowledged. It is settled
 //     once it has its statuses.
 //   - An offer's weight measures its memory, in readings.
-//   - A principal is the token with which a sender has authenticated. It is limited unless it has no quotas, as the root token.
+//   - A principal is the token with which a sender has authenticated. All but the root token are limited, and have quotas.
 //   - A harvest is what one worker has decoded in a pass.
 package ingest
 
