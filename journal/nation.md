@@ -62,9 +62,24 @@ In the second, a quarter of a merger went into finding one vehicle's stop in the
 In the third every window and row was complete, and the whole cluster took 8.0 cores. **It misses the aims of 600 ms, 2 s and 25 bytes.** Its tables' first rows came after 1.7 to 4.3 s.
 We did not find out how much of that is the lack of free cores, and how much a sum or a count that was behind. No window of 15 minutes was full.
 
-**Some new queries got no first answer** in those runs, by the report. That is no broken promise: the checker calls any window without an answer or a gap a violation, and it found none.
-The report counts only a complete answer as a first one, so those queries had only `incomplete` answers or gaps until they were deleted, or could not be registered. We do not know which.
-It did not recur with 200,000 segments and six new queries a second: all 774 had a complete answer within 1.1 s on eight cores, and all 894 within 3.9 s on three.
+## New queries without a first answer
+
+Some new queries had no complete answer in the minute before they were deleted. On six machines that began near second 240 of every run. Each window had an `incomplete` answer or a gap, so no promise was broken.
+
+A merger's 800 MB of frames hold about 50 s, and 85% of these queries have a window of 300 s or more. The rest is fetched. **A station reads and checks a whole frame to give one street of it,** and that is about 1.2 MB for each second.
+Two new queries a second, each lacking 200 s, have the stations read about 400 MB a second for each merger. A read ends after 4 MB, a merger fills three such queries at a time, and a station gives the past a quarter of a core, or 3% when it is short of time.
+The need grows with the cluster's age until the windows are full, so the queries begin to queue. Once 32 wait they share a scan, which takes all the readings of their shards. That is the 18 bytes of `FetchReply` for each reading.
+
+We guessed that this scan was the cause. These runs were side by side on busy cores, with `--stations 3 --rate 400000 --segments 50000 --queries 2000 --churn 8 --seconds 120 --refresh 40s`, and mergers with `--history-mb 48`. In both the queue began near second 80.
+
+| | waiting at seconds 90, 100, 110 | first answer's p99: all; windows to 60 s | `FetchReply`, bytes a reading |
+|---|---|---|---|
+| as it is | 29, 31, 13 | 21 s; 21 s | 52 |
+| [no scan unless it takes fewer fetches](../experiments/no-scan-for-streets.patch) | 41, 53, 67 | never; 14 s | 4.6 |
+
+So the scan costs bytes, but shortens the queue, and it stays. In the second run a third of the stations' CPU went into reading frames, checking them and skipping the cells that nobody wanted. We did not find which of the three limits is met first.
+
+**It is not mended.** That needs frames whose parts can be read and checked alone, or one read that makes the panes of all the queries that wait. A larger `--history-mb` should avoid it, at 16 MB for each second, but was not tried.
 
 ## Upkeep
 
@@ -115,6 +130,10 @@ These are `--upkeep --routed` at 250,000 readings a second, with 100,000 segment
 | all five | 331,000, 143,000 | 338,000, 92,000 | 0 | Likewise, with 2,290 and 1,300 ms. Shedding had stopped by second 160, but the run beside it ended about then. |
 
 The last change has a cost, which we did not measure. A resent batch is now split, so its shed readings are less often recognised, and `observed` is lower after an overload.
+
+**What is left.** A new writer makes its index of repeats again, and old readings are `unknown` meanwhile. A station with a slow disk loses the lead, and is tried again after 4 s, then 8, and so on. Each try costs two such indexes.
+On six machines with only the first three changes, four stations' logs fell behind in one run. One group then changed its writer five times in 44 s, and 23 M statuses were `unknown`, against 564 M `saved`.
+The benchmark's progress line stood still, and its senders ran out of memory. But it counts and frees a supplier's second only when the last reading is settled. The same may explain some of the first run's 24 GB, which we put down to the window.
 
 ## A quarter of an hour
 
