@@ -44,7 +44,7 @@ components:
             - number
             - "null"
         below_share_of_limit:
-          description: "In place of below_mps: this share of the query's limit_mps, such as 0.4."
+          description: "In place of below_mps: this share of the query's limit_mps, such as 0.4. A street without one takes the lowest limit that its kind of road usually has."
           exclusiveMinimum: 0
           format: double
           maximum: 5
@@ -4786,7 +4786,7 @@ components:
             - number
             - "null"
         below_share_of_limit:
-          description: "In place of below_mps: this share of the query's limit_mps, such as 0.4."
+          description: "In place of below_mps: this share of the query's limit_mps, such as 0.4. A street without one takes the lowest limit that its kind of road usually has."
           exclusiveMinimum: 0
           format: double
           maximum: 5

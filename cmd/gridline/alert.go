@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/roads/travel"
 	"github.com/gridline/gridline/internal/streets"
 )
 
@@ -98,7 +99,7 @@ func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 	}
 	if q, _ := apiClient.Query(ctx, c.Query); q.MixedWith != "" {
 		return c.say(a, "Rule %s has no data for as long as %s is marked as mixed with %s.", a.ID, q.ID, q.MixedWith)
-	} else if q.ID != "" && q.LimitMPS == 0 && cmp.Or(c.BelowShareOfLimit, c.AboveShareOfLimit) != nil {
+	} else if q.ID != "" && q.LimitMPS == 0 && (c.AboveShareOfLimit != nil || c.BelowShareOfLimit != nil && travel.LowestLimits[q.Labels["road"]] == 0) {
 		return c.say(a, "Rule %s gives no verdict until %s has a limit: gridline query change %[2]q --limit SPEED", a.ID, q.ID)
 	}
 	return c.say(a, "Rule %s fires when %s.", a.ID, c.condition(a.Rule))

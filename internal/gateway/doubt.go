@@ -5,6 +5,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // DescribeLacks gives the public form of a complete answer the fields that say what its readings may not show, and their Doubt.
@@ -51,11 +52,18 @@ func (e *Event) leastObserved() float64 {
 	if e.Step != nil { // Rows without a heading or class are a reason of their own, from the same share as in recorded time.
 		return api.WholePeriod - e.Step.LoweredForUnjudged
 	}
-	start, end := e.Start(), e.Answer.End
-	if first := e.Query.clusterFirst; e.Answer.Count > 0 && start < first { // The readings are of the time since, and only that can lack any.
-		return api.WholeWindow * float64(end-first) / float64(end-start)
+	if e.Answer.Count > 0 { // The readings are of the time since the cluster began, and only that can lack any.
+		return api.WholeWindow * (1 - e.Query.ShareBeforeCluster(e.Start(), e.Answer.End))
 	}
 	return api.WholeWindow
+}
+
+// ShareBeforeCluster returns how much of a window lies before the cluster began. That part is unobserved, although nothing has failed.
+func (q *Query) ShareBeforeCluster(start, end reading.Second) float64 {
+	if start >= q.clusterFirst {
+		return 0
+	}
+	return float64(q.clusterFirst-start) / float64(end-start)
 }
 
 // appendLacks adds those fields as JSON.

@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/search"
 	"github.com/gridline/gridline/internal/roads"
+	"github.com/gridline/gridline/internal/roads/travel"
 	"github.com/gridline/gridline/internal/streets"
 )
 
@@ -71,6 +72,9 @@ func (p Place) LimitMPS() float64 {
 	}
 	return p.Map.Limit(p.Segment, p.Query.Classes).MPS()
 }
+
+// LowestLimitMPS is the lowest limit that is usual on the kind of road that a place's labels name, or 0 if they name none.
+func LowestLimitMPS(of labels.Set) float64 { return travel.LowestLimits[of.Get("road")] }
 
 // Labels returns the place's labels, which are its query's. A segment also has kind=street and its kind of road.
 func (p Place) Labels() labels.Set {

@@ -47,16 +47,18 @@ func (r *TrafficReader) Read(whole *Event, s roads.Segment) travel.Traffic {
 	return r.row.Traffic()
 }
 
-// MinObserved is the observed share below which an answer that shows nothing amiss counts as missing data.
-const MinObserved = 0.5
+// MinObserved returns the observed share below which an answer that shows nothing amiss counts as missing data.
+// It is half of the part of the window in which the cluster existed.
+func MinObserved(shareBeforeCluster float64) float64 { return (1 - shareBeforeCluster) / 2 }
 
 // Slow returns which of the given segments, which must be in order, may be part of a queue, and how many lack data.
 func (r *TrafficReader) Slow(whole *Event, segments []roads.Segment) (slow []travel.Slow, lacking int) {
 	on := whole.Query.RoadsOf(whole.Table.Map)
+	least := MinObserved(whole.Query.ShareBeforeCluster(whole.Start(), whole.Answer.End))
 	for _, s := range segments {
 		r.rows.Read(whole, s, &r.row)
 		a := &r.row.Answer
-		if r.row.Gap != "" || !a.Complete() || a.Observed < MinObserved || a.Count == 0 && a.SilentStations > 0 {
+		if r.row.Gap != "" || !a.Complete() || a.Observed < least || a.Count == 0 && a.SilentStations > 0 {
 			lacking++
 		}
 		if a.Count >= travel.LeastCount && travel.MeanByTime(a, whole.Query.Weight) < on.SlowMPS(s) {

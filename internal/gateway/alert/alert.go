@@ -20,6 +20,7 @@ package alert
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
@@ -35,6 +36,7 @@ type Rule struct {
 	OnNetwork bool `json:"on_network,omitempty"` // its query was on a road network when the rule was made
 
 	limitMPS   float64    // in a copy of the rule for one query: the query's posted limit, or its usual speed if the rule compares with that
+	lowestMPS  float64    // in such a copy: the lowest limit that its kind of road usually has
 	window     windowFlow // in such a copy: the window that is being judged
 	meanByTime float64    // of that window, in m/s
 }
@@ -72,19 +74,26 @@ func (r *Rule) Evaluate(a *api.Answer) (Outcome, api.Value) {
 			return Unsettled, api.Value{}
 		}
 		return NoTraffic, api.Value{}
+	case a.Status != api.OK && r.window.lacksOnlyTimeBeforeCluster(a):
+		return Uncertain, api.Value{}
 	case a.Status != api.OK || !found:
 		return Missing, api.Value{}
 	}
 	switch {
 	case r.beyond(v.LowMPS) && r.beyond(v.HighMPS):
 		return Breach, v
-	case a.Observed < gateway.MinObserved || a.Status == api.Empty && a.InDoubt():
+	case a.Observed < gateway.MinObserved(r.window.beforeCluster) || a.Status == api.Empty && a.InDoubt():
 		return Missing, api.Value{}
 	case r.beyond(v.LowMPS) || r.beyond(v.HighMPS) || a.InDoubt():
 		return Uncertain, v
 	default:
 		return Clear, v
 	}
+}
+
+// lacksOnlyTimeBeforeCluster reports whether an answer is in doubt for no other reason than that the cluster is younger than its window.
+func (w *windowFlow) lacksOnlyTimeBeforeCluster(a *api.Answer) bool {
+	return w.beforeCluster > 0 && slices.Equal(a.Doubt, []string{api.DoubtUnobserved}) && a.Observed >= gateway.MinObserved(w.beforeCluster)
 }
 
 // An Episode is an unbroken run of windows that are all breaches, or all missing.

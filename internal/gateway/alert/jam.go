@@ -22,6 +22,8 @@ type windowFlow struct {
 	answer.Evidence
 	seconds int
 	step    int // its readings' times are known to within this many seconds
+
+	beforeCluster float64 // the share of it that lies before the cluster began
 }
 
 // A Run is the readings of a breach that does not fire yet, since the last silence that was too long.

@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/gridline/gridline/api"
@@ -44,4 +45,27 @@ func TestEachMatchHasTheGuaranteesOfARuleOfItsOwn(t *testing.T) {
 			t.Errorf("%s: %+v, with %d alerts", name, r.counts(), raised)
 		}
 	}
+}
+
+func TestAStreetWithoutALimitIsSlowAgainstTheLowestOfItsKind(t *testing.T) {
+	street := roadWithLimit("q", 0)
+	street.SetLabels(map[string]string{"road": "primary"}) // 8.33 m/s
+	r := newReceiver(anyJam, 0)
+	r.step(street, medianAt(1, 3.4))
+	r.expect(t, "")
+	r.step(street, medianAt(2, 3.3))
+	r.expect(t, "Speed 2 firing")
+	n := anyJam.Notification(&Event{Subject: SubjectOf(gateway.Place{Query: street}), Alert: SpeedAlert, State: r.state})
+	if !strings.HasSuffix(n.Annotations["summary"], "below 12.0 km/h (7.5 mph), which is 40% of an assumed limit") || n.Annotations["assumed_limit_mps"] != "8.33" {
+		t.Error(n.Annotations)
+	}
+	r.step(street, medianAt(3, 9))
+	r.expect(t, "Speed 2 resolved")
+	if r.counts() != (api.Matches{NoVerdict: 1}) {
+		t.Errorf("its real limit may be much higher, but it is %+v", r.counts())
+	}
+
+	speeding := newReceiver(Rule{Rule: api.Rule{Selector: "a=b", Quantile: 0.5, AboveShareOfLimit: new(1.2)}}, 0)
+	speeding.step(street, medianAt(1, 20))
+	speeding.expect(t, "")
 }

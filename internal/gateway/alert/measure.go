@@ -53,11 +53,19 @@ func (r *Rule) shareOfLimit() *float64 {
 	return cmp.Or(r.BelowShareOfLimit, r.AboveShareOfLimit, r.BelowShareOfUsual)
 }
 
+// assumesLimit reports whether the rule is for slow traffic on a street without a posted limit. As on the map, traffic that is slow
+// against the lowest limit of its kind of road is a breach. Faster traffic gets no verdict.
+func (r *Rule) assumesLimit() bool {
+	return r.BelowShareOfLimit != nil && r.limitMPS == 0 && r.lowestMPS > 0
+}
+
 // limit returns the value beyond which the rule fires, and whether that is below it.
 func (r *Rule) limit() (limit float64, below bool) {
 	switch {
 	case r.Bottleneck: // Only its windows without data are judged like a speed's.
 		return 0, true
+	case r.assumesLimit():
+		return *r.BelowShareOfLimit * r.lowestMPS, true
 	case r.BelowShareOfLimit != nil || r.BelowShareOfUsual != nil: // Standing is below any limit, even one that is not known.
 		return max(*r.shareOfLimit()*r.limitMPS, reading.Speed(1).MPS()), true
 	case r.AboveShareOfLimit != nil:
@@ -99,6 +107,9 @@ func (r *Rule) annotate(annotations map[string]string, place string, v api.Value
 		}
 		annotations["summary"] += fmt.Sprintf(", which is %.10g%% of its %s", 100**share, words)
 		annotations[name] = strconv.FormatFloat(r.limitMPS, 'f', -1, 64)
+	} else if r.assumesLimit() {
+		annotations["summary"] += fmt.Sprintf(", which is %.10g%% of an assumed limit", 100**share)
+		annotations["assumed_limit_mps"] = strconv.FormatFloat(r.lowestMPS, 'f', -1, 64)
 	} else if share != nil {
 		annotations["summary"] = what + " is 0, which is below any limit"
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
 )
 
 // The values of the label alertname.
@@ -149,7 +150,7 @@ func (r *Rule) describe(n *Notification, e *Event) {
 		n.Annotations["cutoff_ms"], n.Annotations["final"] = fmt.Sprint(s.CutoffMS), fmt.Sprint(s.Final)
 	}
 	own := *r
-	own.limitMPS = s.LimitMPS
+	own.limitMPS, own.lowestMPS = s.LimitMPS, gateway.LowestLimitMPS(e.Labels)
 	own.annotate(n.Annotations, place, s.Value)
 	if s.Standstill {
 		n.Annotations["summary"] = place + " is at a standstill: all or nearly all of its vehicles stand still"

@@ -79,9 +79,10 @@ func (r *Rule) judge(s State, p gateway.Place, a *api.Answer, flow answer.Flow) 
 	own := *r
 	own.meanByTime = q.MeanByTime(a, flow)
 	if r.BelowShareOfUsual == nil {
-		own.limitMPS = p.LimitMPS()
+		own.limitMPS, own.lowestMPS = p.LimitMPS(), gateway.LowestLimitMPS(p.Labels())
 	}
-	own.window = windowFlow{flow, q.Evidence(a, flow), q.Window, min(int(q.Step(view.MaxStep)), q.Window)}
+	end := reading.SecondOf(a.EndMS) - q.Delay
+	own.window = windowFlow{flow, q.Evidence(a, flow), q.Window, min(int(q.Step(view.MaxStep)), q.Window), q.ShareBeforeCluster(end-reading.Second(q.Window), end)}
 	s = own.Step(s, a, q.Mixed)
 	s.NoVerdict = a.InDoubt() || own.limitMPS == 0 && r.shareOfLimit() != nil
 	return s

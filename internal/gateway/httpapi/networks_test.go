@@ -404,7 +404,7 @@ func TestARuleWatchesEachSegmentByItsOwnLimitAndAcrossANewMap(t *testing.T) {
 	slow := func(segments ...int) func(int) reading.Speed {
 		return func(s int) reading.Speed {
 			if slices.Contains(segments, s) {
-				return 300
+				return 350 // under 40% of the posted limits, but not of the limit that is assumed for the others
 			}
 			return 900
 		}

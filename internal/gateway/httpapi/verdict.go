@@ -5,7 +5,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
-	"github.com/gridline/gridline/internal/roads/travel"
 )
 
 // A verdict is what an answer says of its road, or why it says nothing. Rankings, metrics and maps all go by it.
@@ -71,7 +70,7 @@ func judgeReadings(e *gateway.Event, a *api.Answer) verdict {
 	v := verdict{traffic: api.TrafficMoving, shown: true, meanMPS: q.MeanByTime(a, e.Answer.Flow)}
 	limit := e.Place().LimitMPS()
 	if limit < 0.01 { // which is saved as 0
-		limit = travel.LowestLimits[e.Place().Labels().Get("road")]
+		limit = gateway.LowestLimitMPS(e.Place().Labels())
 		v.assumedLimit = limit
 	}
 	if a.Standstill() {

@@ -31,6 +31,8 @@ type motorway struct {
 	traffic func() string
 	usual   UsualReader
 	pieces  []*wire.TablePiece
+
+	observed func() float64 // of the newest window
 }
 
 const motorwaySegments, refreshS = 12, 10
@@ -44,7 +46,7 @@ func newMotorway(t testing.TB) *motorway {
 		})
 	}
 	on, _, err := roads.NewMap(all, roads.Options{AccuracyM: 8})
-	m := &motorway{world: newWorld(t), on: on, traffic: func() string { return "" }}
+	m := &motorway{world: newWorld(t), on: on, traffic: func() string { return "" }, observed: func() float64 { return 1 }}
 	m.must(err)
 	m.put(view.NetworkPrefix+"city", (&view.Network{Name: "city", Versions: []view.NetworkVersion{{Version: on.Version(), Segments: motorwaySegments}}}).Encode())
 	var u view.Update
@@ -63,11 +65,11 @@ func (m *motorway) answer() {
 	var p table.Piece
 	p.Reset(table.Header{Window: table.Window{Query: 1, End: m.Second(), Version: m.on.Version(), Segments: motorwaySegments}}, nil, 1, 1)
 	rowOf := func(speed reading.Speed) *table.Row {
-		a := answer.Answer{Observed: 1, Count: 1000, Mean: answer.Mean(speed) * 10, Values: []answer.Value{{Speed: speed, Low: speed, High: speed}}}
+		a := answer.Answer{Observed: m.observed(), Count: 1000, Mean: answer.Mean(speed) * 10, Values: []answer.Value{{Speed: speed, Low: speed, High: speed}}}
 		a.Flow = answer.Flow{Newest: a.Mean, Fleet: answer.Fleet{Others: 900, MeanAside: a.Mean, Sampling: answer.Sampling{Vehicles: 30}}}
 		return &table.Row{Answer: a}
 	}
-	rows := map[rune]*table.Row{'.': rowOf(free), '#': rowOf(3 * jam), '_': {Answer: answer.Answer{Status: answer.Empty, Observed: 1}}, '?': {Answer: answer.Answer{Status: answer.Incomplete}}}
+	rows := map[rune]*table.Row{'.': rowOf(free), '#': rowOf(3 * jam), '_': {Answer: answer.Answer{Status: answer.Empty, Observed: m.observed()}}, '?': {Answer: answer.Answer{Status: answer.Incomplete}}}
 	for segment, kind := range m.traffic() {
 		p.Append(segment, rows[kind])
 	}
@@ -99,6 +101,24 @@ func (m *motorway) watch(r api.Rule) {
 func (m *motorway) drive(traffic string, d time.Duration) {
 	m.traffic = func() string { return traffic }
 	m.Run(d)
+}
+
+func TestAClusterThatIsYoungerThanAWindowLacksDataOnlyIfItLosesSome(t *testing.T) {
+	for name, rule := range map[string]api.Rule{"bottlenecks": {Bottleneck: true}, "speeds": {Quantile: 0.5, BelowMPS: new(4.0)}} {
+		for saved, want := range map[float64][]string{1: nil, 0.3: {"NoData firing"}} {
+			t.Run(fmt.Sprint(name, " ", saved), func(t *testing.T) {
+				m := newMotorway(t)
+				m.view.Cluster.First = sim.StartTime
+				m.observed = func() float64 { return answer.FloorObserved(saved * min(1, float64(m.Second()-sim.StartTime)/300)) }
+				m.giveAlertsTo(m.start())
+				m.watch(rule)
+				m.drive("..__", 60*s)
+				m.expect(want...)
+				m.drive("..__", 300*s)
+				m.expect()
+			})
+		}
+	}
 }
 
 func TestABottleneckHasOneAlertWhileItGrowsSplitsAndClearsFromTheFront(t *testing.T) {
