@@ -108,6 +108,35 @@ func TestOnAFeedOfEveryTwentiethVehicleTheQueuesLeadAndAreRed(t *testing.T) {
 	}
 }
 
+func TestAJamOnAShortStreetIsRedOnTheMapOfARegion(t *testing.T) {
+	t.Parallel()
+	b := openBrowser(t)
+	const longStreets = 1600 // of two segments each, which is more than the page loads
+	var nodes, ways strings.Builder
+	for i := range longStreets + 1 {
+		lon, lat, length := 5+0.005*float64(i%40), 52+0.002*float64(i/40), 0.004
+		if i == 0 {
+			length = 0.003
+		}
+		fmt.Fprintf(&nodes, `<node id="%d" lon="%f" lat="%f"/><node id="%d" lon="%f" lat="%[3]f"/>`, 2*i+1, lon, lat, 2*i+2, lon+length)
+		fmt.Fprintf(&ways, `<way id="%d"><nd ref="%d"/><nd ref="%d"/><tag k="name" v="Street %[1]d"/><tag k="highway" v="primary"/></way>`, i+1, 2*i+1, 2*i+2)
+	}
+	region := upFromExtract(t, "<osm>"+nodes.String()+ways.String()+"</osm>")
+	harness.Launch(t, "query add-streets --window 10s --refresh 5s --dir "+region.Dir).MustSucceed(t)
+	keepSending(t, nodesOf(region, "station")[0].HTTP, region.Token, func(report reportFunc) {
+		for i := range 20 {
+			report(fmt.Sprint("queue-", i), 0, 5.0015, 52, 1)
+		}
+	})
+	b.do(chromedp.EmulateViewport(1280, 800), chromedp.Navigate(region.API[0]+"/#token="+region.Token))
+	b.sees("#key", `Showing 3,001 of 3,202: the largest, and the worst jams`)
+	b.sees("#query-list", `^Street 1 \w+bound\s+Jam`)
+	b.run(`new Promise(requestAnimationFrame)`)
+	if !b.painted(".leaflet-places-pane", red) {
+		t.Error("nothing is red")
+	}
+}
+
 // sendAJam has some vehicles crawl at the place, while one passes them. By distance, that one is most of the traffic.
 func (v placeTest) sendAJam() {
 	home := v.cluster.Target.City.Stations[0]

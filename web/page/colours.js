@@ -169,5 +169,5 @@ function showLegend(demo) {
     h("div.scale", colours.map((borderColor, i) => h("span", { style: { borderColor } }, i > 0 && h("i", breaks[i - 1] + sign)))),
     h("p.hint", looksBack() && colouring.value === "cells" ? all.speed.hint : hint, !showsCells() && ` Grey has ${grey}.`),
     demo && colouring.value === "usual" && h("p.hint", h("span.badge", "The history is made up")),
-    total > queries.length && h("p.hint.warn", `Showing the ${formatInt(queries.length)} largest of ${formatInt(total)}. Zoom in for the rest.`));
+    total > queries.length && h("p.hint.warn", `Showing ${formatInt(queries.length)} of ${formatInt(total)}: the largest${search.value || looksBack() ? "" : ", and the worst jams"}. Zoom in for the rest.`));
 }

@@ -1,13 +1,15 @@
 // The queries that are loaded, with their newest answers. A city may have 100,000, so the page
-// has only the largest of those in view, and those that match the search.
+// has only the largest and the jammed of those in view, and those that match the search.
 
 import { every, get } from "./api.js";
 import { classesOf, nameOf } from "./format.js";
-import { asPlace, ofPlace } from "./ids.js";
+import { asPlace, naming, ofPlace } from "./ids.js";
 import { bboxOf } from "./map.js";
 import { extraGraceMS, now, reachable, search, signal, status, study, vehicles, view, watch } from "./state.js";
 
 const MAX_LOADED = 3000;
+const MAX_JAMS = 100;
+const IDS_IN_A_URL = 20;
 const RELOAD_MS = 10_000;
 const TYPING_MS = 150;
 
@@ -47,19 +49,22 @@ export function startFinding(map) {
 function follow(result, wanted) {
   const parameters = () => wanted() && String(new URLSearchParams({ ...wanted(), order: "size", limit: MAX_LOADED }));
   let loaded = {};
+  let largest;
   const load = async (afresh) => {
-    const [asked, words, { revision }] = [parameters(), wanted()?.search, status.value];
+    const [asked, { search: words, bbox }, { revision }] = [parameters(), wanted() || {}, status.value];
     // The revision moves with the plan too, so it alone is a reason to load the areas again only now and then.
     afresh ||= asked !== loaded.asked || (revision !== loaded.revision && now() - loaded.at > RELOAD_MS);
     // The more answers there are, the less often they are loaded: a millisecond for each.
     if (!asked || (!afresh && now() - loaded.answeredAt < result.value.queries.length)) return;
     const askedAt = now();
     const [latest, list] = await Promise.all([get(`v1/latest?${asked}&verdicts=true`), afresh && get(`v1/queries?${asked}&segments=true`)]);
-    if (asked !== parameters()) return;
-    if (list) loaded = { asked, revision, at: now() };
-    loaded.answeredAt = now();
-    const { queries, best, total } = list ? { ...arrange(placesIn(list), words), total: list.total } : result.value;
     const answers = new Map(latest.answers.map(ofPlace).map((answer) => [answer.query, answer]));
+    const jams = bbox && view.value === "traffic" && latest.total > MAX_LOADED ? await addJams(answers, bbox) : [];
+    if (asked !== parameters()) return;
+    if (list) [loaded, largest] = [{ asked, revision, at: now() }, { ...arrange(placesIn(list), words), total: list.total }];
+    loaded.answeredAt = now();
+    const { best, total } = largest;
+    const queries = jams.length > 0 ? [...largest.queries, ...jams] : largest.queries;
     const changed = queries.filter((query) => answers.has(query.id) && !isOf(query, answers.get(query.id)));
     for (const { id } of changed) answers.delete(id);
     if (changed.length > 0 || latest.total !== total) loaded.asked = undefined;
@@ -67,6 +72,22 @@ function follow(result, wanted) {
   };
   every(1000, load);
   return (afresh) => load(afresh).catch(console.warn);
+}
+
+// addJams adds the answers of the worst jams in a box that are not among its largest places, and returns their places.
+// Jams are mostly on a town's short streets, so the map of a region would otherwise show none.
+async function addJams(answers, bbox) {
+  const worst = await get(`v1/latest?${new URLSearchParams({ bbox, order: "delay", limit: MAX_JAMS, verdicts: true })}`);
+  const jams = new Map(worst.answers.map(ofPlace).filter(({ query, verdict }) => verdict.jam && !answers.has(query)).map((answer) => [answer.query, answer]));
+  // A request that names segments lists no other places.
+  const batches = Object.groupBy(jams.keys(), (id, i) => `${Boolean(jams.get(id).segment)} ${Math.floor(i / IDS_IN_A_URL)}`);
+  const lists = Object.values(batches).map((ids) => {
+    const { queries, segments = [] } = naming(ids);
+    return get(`v1/queries?${new URLSearchParams([...queries.map((id) => ["query", id]), ...segments.map((id) => ["segment", id])])}`);
+  });
+  const places = new Map((await Promise.all(lists)).flatMap(placesIn).filter(({ id }) => jams.has(id)).map((place) => [place.id, place]));
+  for (const id of places.keys()) answers.set(id, jams.get(id));
+  return [...places.values()];
 }
 
 // A network is listed whole only until the gateway has loaded its map.
