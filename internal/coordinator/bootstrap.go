@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -101,4 +102,16 @@ func (l *leader) judgeThePast(b *state.Batch) {
 		cluster.UnknownPast = false
 		b.Cluster = &cluster
 	}
+}
+
+// whyNotBootstrapped says what a new cluster waits for, given how many stations are present.
+func whyNotBootstrapped(present int, of *city.City) error {
+	reported, next := fmt.Sprintf("%d of %d", present, len(of.Stations)), "it begins once no more nodes arrive"
+	if of.InDataCentre() {
+		reported = fmt.Sprint(present)
+	}
+	if present < city.GroupSize {
+		next = fmt.Sprint("it needs ", city.GroupSize)
+	}
+	return fmt.Errorf("waiting to bootstrap the cluster: %s stations have reported, and %s", reported, next)
 }

@@ -44,7 +44,6 @@ package coordinator
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"time"
 
@@ -189,11 +188,8 @@ func (c *Coordinator) Ready(now node.Now) error {
 	case c.leader != nil && !c.leader.state.Bootstrapped() && c.leader.metAnotherCluster:
 		return errors.New("the coordinators have no cluster, but nodes of one are calling: stop the coordinators, and put their folders back. " +
 			"If those are lost, start the other nodes on empty folders too")
-	case c.leader != nil && !c.leader.state.Bootstrapped() && c.config.City.InDataCentre():
-		return fmt.Errorf("waiting to bootstrap the cluster: %d stations have reported, and it needs %d", len(c.leader.registry.Present(now, view.Station)), city.GroupSize)
 	case c.leader != nil && !c.leader.state.Bootstrapped():
-		return fmt.Errorf("waiting to bootstrap the cluster: %d of %d stations have reported",
-			len(c.leader.registry.Present(now, view.Station)), len(c.config.City.Stations))
+		return whyNotBootstrapped(len(c.leader.registry.Present(now, view.Station)), c.config.City)
 	case c.leader == nil && (!c.replied || now.Mono-c.lastReply > limits.NodeTimeout):
 		return errors.New("no contact with a leader")
 	}
