@@ -118,6 +118,7 @@ func TestStreetsAreLabelledByTheirKindOfRoadAndEarlierCorridorsStay(t *testing.T
 	expect(
 		[2]string{"query add-streets --label team=roads", "The 5 earlier queries"},
 		[2]string{"query list --segments -l road=primary", "kind=street,road=primary,team=roads"},
+		[2]string{"query list -l road=primary,team=roads", "kind=street,road=primary,team=roads"},
 		[2]string{"query add-streets --window 1m", "there already"},
 		[2]string{"query add-streets --prefix trucks- --class truck", "Registered trucks-streets, which answers for the 5 segments"},
 	)

@@ -75,12 +75,12 @@ func TestImportedReadingsCountOnceInQuestionsAndOutliveTheirCluster(t *testing.T
 	o.says("query ask"+hours, once)
 	o.says("query ask --heading north"+hours, `OBSERVED % +WITHOUT HEADING [^\n]*\n[^\n]*empty +0 +0 +3601 `)
 	o.says("query ask --class bus"+hours, `OBSERVED % +WITHOUT CLASS [^\n]*\n[^\n]*empty +0 +0 +3601 `)
-	o.says("backup "+backup, "1 queries")
+	o.says("backup "+backup, "1 query and")
 	edit := func(old, new string) {
 		check(t, os.WriteFile(backup, bytes.Replace(must(os.ReadFile(backup)), []byte(old), []byte(new), 1), 0o600))
 	}
 	edit(`"all":{`, `"all":{"name":"Everywhere",`)
-	o.says("restore "+backup, "1 queries")
+	o.says("restore "+backup, "1 query and")
 	o.says("history all"+hours, "Everywhere.*"+once)
 	o.Process.Signal(syscall.SIGTERM)
 
@@ -88,7 +88,7 @@ func TestImportedReadingsCountOnceInQuestionsAndOutliveTheirCluster(t *testing.T
 	next.midnight = o.midnight
 	edit(`"all":{`, `"town":{`)
 	for range 2 {
-		next.says("restore "+backup, "1 queries have their history.*is read from the store's folder")
+		next.says("restore "+backup, "1 query has its history.*is read from the store's folder")
 		next.says("history list", "No history of a deleted query")
 		next.says("history town"+hours, once)
 		next.says("query ask"+hours, once)

@@ -43,7 +43,7 @@ func (c *backupCommand) Run(ctx context.Context, apiClient *client.Client) error
 		fmt.Fprintf(os.Stderr, "%s held a backup of another cluster, which is now %s.\n", c.File, aside)
 	}
 	return c.say(map[string]any{"file": c.File, "queries": len(b.Queries), "rules": len(b.Rules)},
-		"%d queries and %d rules are in %s.%s", len(b.Queries), len(b.Rules), c.File, describeNetworks(len(b.Networks), "in it"))
+		"%s are in %s.%s", queriesAndRules(len(b.Queries), len(b.Rules)), c.File, describeNetworks(len(b.Networks), "in it"))
 }
 
 type restoreCommand struct {
@@ -82,10 +82,10 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if !c.JSON {
-		fmt.Fprintf(os.Stderr, "Restoring %d queries and %d rules ...\n", len(b.Queries), len(b.Rules))
+		fmt.Fprintf(os.Stderr, "Restoring %s ...\n", queriesAndRules(len(b.Queries), len(b.Rules)))
 	}
 	result, err := b.Restore(ctx, apiClient, backup.Options{Replace: c.Replace, NoHistory: c.NoHistory, Unedited: c.Unedited, MovedMS: c.Moved.Millis(localZone())})
-	said := c.say(result, "%d queries and %d rules are in place.%s%s%s", result.Queries, result.Rules, describeNetworks(result.Networks, "in place"), describeRaise(result.RaisedLateS), describeHistory(result.History))
+	said := c.say(result, "%s are in place.%s%s%s", queriesAndRules(result.Queries, result.Rules), describeNetworks(result.Networks, "in place"), describeRaise(result.RaisedLateS), describeHistory(result.History))
 	for _, line := range slices.Concat(result.Notes, result.Refused) {
 		fmt.Fprintln(os.Stderr, line)
 	}
@@ -93,6 +93,10 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		err = fmt.Errorf("%d were refused", len(result.Refused))
 	}
 	return errors.Join(err, said)
+}
+
+func queriesAndRules(queries, rules int) string {
+	return counted(queries, "query", "queries") + " and " + counted(rules, "rule", "rules")
 }
 
 func describeNetworks(n int, where string) string {
@@ -112,7 +116,7 @@ func describeRaise(lateS int) string {
 func describeHistory(a backup.Continued) (text string) {
 	date := func(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
 	if a.Queries > 0 {
-		text += fmt.Sprintf("\n%d queries have their history.", a.Queries)
+		text += "\n" + counted(a.Queries, "query has its", "queries have their") + " history."
 	}
 	for _, f := range a.Folders {
 		if f.UntilMS > 0 {

@@ -77,8 +77,13 @@ func (c *bottlenecksCommand) printNewest(w *tabwriter.Writer, list []api.Bottlen
 		if b.AtLeast {
 			lasted += " or more"
 		}
-		fmt.Fprintf(w, "%s\t%.0f m\t%s\t%s\t%s\t%.3g\t%s\n", b.Name, b.LengthM, c.speed(b.SpeedMPS), costOf(&b), lasted, b.Delay, b.Head)
+		speed := c.speed(b.SpeedMPS)
+		if b.Blocked { // Its vehicles may be crawling.
+			speed = "-"
+		}
+		fmt.Fprintf(w, "%s\t%.0f m\t%s\t%s\t%s\t%.3g\t%s\n", b.Name, b.LengthM, speed, costOf(&b), lasted, b.Delay, b.Head)
 	}
+	fmt.Fprintln(w, delayNote)
 }
 
 func printPastBottlenecks(w *tabwriter.Writer, list []api.Bottleneck) {
@@ -87,5 +92,5 @@ func printPastBottlenecks(w *tabwriter.Writer, list []api.Bottleneck) {
 		fmt.Fprintf(w, "%s\t%d\t%s\t%.3g\t%s\t%.0f m\t%s\t%s\n",
 			b.Name, b.Events, minutes(new(float64(b.DurationS))), b.LostHours, localTime(b.StartMS).Format(time.DateTime), b.LengthM, costOf(&b), b.Head)
 	}
-	fmt.Fprintln(w, "\nLost hours are those of the reporting vehicles, if each reports every second.")
+	fmt.Fprintln(w, "\nLost hours are those of the reporting vehicles, if each reports every second. If each reports every 30 s, multiply them by 30.")
 }

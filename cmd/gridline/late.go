@@ -162,7 +162,7 @@ func (f graceFlag) graceMS(ctx context.Context, apiClient *client.Client) (int, 
 	first := graces[0].GraceMS
 	wait := graceSpan(1000 * max(0, f.Grace-graceSpan(first)).seconds())
 	if late := graceSpan(graces[len(graces)-1].GraceMS - first); wait > late {
-		return 0, fmt.Errorf("--grace: this city takes readings only up to %v late; to allow more: gridline late raise %v", late, wait)
+		return 0, fmt.Errorf("a query cannot wait for %v: this city takes readings only up to %v late; to allow more: gridline late raise %[1]v", wait, late)
 	}
 	return first + int(wait), nil
 }

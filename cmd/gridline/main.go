@@ -65,7 +65,7 @@ type commands struct {
 }
 
 func main() {
-	program.Run(&commands{}, os.Args[1:], parserOptions()...)
+	program.Run(&commands{}, protectLongitudes(os.Args[1:]), parserOptions()...)
 }
 
 func parserOptions() []kong.Option {

@@ -253,7 +253,7 @@ func usageColumns(u *api.Usage) string {
 type queryListCommand struct {
 	Search   string `placeholder:"NAME" help:"Only the queries and segments whose name or id contains these words."`
 	Box      *box   `placeholder:"W,S,E,N" help:"Only the queries and segments that reach into this rectangle."`
-	Segments *bool  `negatable:"" help:"Whether to list a network's segments in the place of its query. By default they are with --search or --box."`
+	Segments *bool  `negatable:"" help:"Whether to list a network's segments in the place of its query. By default they are with --search or --box, or if --selector matches only segments."`
 	selectorFlag
 	jsonFlag
 	flags.Cluster
@@ -264,7 +264,11 @@ func (c *queryListCommand) Run(ctx context.Context, apiClient *client.Client) er
 	if *cmp.Or(c.Segments, new(c.Search != "" || c.Box != nil)) {
 		find = apiClient.FindPlaces
 	}
-	list, err := find(ctx, client.Search{Text: c.Search, BBox: c.Box.degrees(), Selector: string(c.Selector)})
+	search := client.Search{Text: c.Search, BBox: c.Box.degrees(), Selector: string(c.Selector)}
+	list, err := find(ctx, search)
+	if err == nil && list.Total == 0 && c.Selector != "" && c.Segments == nil { // Segments have labels that their query lacks.
+		list, err = apiClient.FindPlaces(ctx, search)
+	}
 	switch {
 	case err != nil:
 		return err

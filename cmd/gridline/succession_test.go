@@ -40,7 +40,7 @@ func TestAClusterThatStoodByTakesOverOnlyOnceTheOldOneHasStopped(t *testing.T) {
 	file.HistoryBinS = 5
 	old := openOffice(t, file, store)
 	old.says("query add all", "Registered")
-	old.says("backup "+backup, "1 queries")
+	old.says("backup "+backup, "1 query and")
 	if text := string(must(os.ReadFile(backup))); !strings.Contains(text, `"action":"query.`) {
 		t.Errorf("the backup lacks the audit log: %s", text)
 	}
@@ -50,7 +50,7 @@ func TestAClusterThatStoodByTakesOverOnlyOnceTheOldOneHasStopped(t *testing.T) {
 	harness.Await(t, "a piece of the overlap", func() bool { return must(old.Connect(t).City(t.Context())).ArchivedMS > idle.UnixMilli()+2000 })
 	old.stop()
 	next.refuses("restore "+backup, "ran on after this one began")
-	next.says("restore --moved 0s "+backup, "1 queries have their history")
+	next.says("restore --moved 0s "+backup, "1 query has its history")
 	if got := next.statusOf(idle.Add(time.Second)); got != api.Incomplete {
 		t.Errorf("the time in which it stood by is %s", got)
 	}

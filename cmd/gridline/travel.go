@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -62,12 +63,27 @@ Travel times are estimates from the segments' mean speeds, and have no proved bo
 
   gridline travel "Unioninkatu & Liisankatu" "Mannerheimintie & Kaivokatu"
   gridline travel 24.950,60.174 Bulevardi --from 30d --days mon-fri
-  gridline travel --from 2h --step 15m -- -0.128,51.507 -0.088,51.513`
+  gridline travel --from 2h --step 15m -0.128,51.507 -0.088,51.513`
+}
+
+// protectLongitudes puts a space before each western point of a travel command, which the parser would otherwise take for a flag.
+func protectLongitudes(args []string) []string {
+	if len(args) == 0 || args[0] != "travel" {
+		return args
+	}
+	western := regexp.MustCompile(`^-[\d.]+,`)
+	for i, arg := range args {
+		args[i] = western.ReplaceAllString(arg, " $0")
+	}
+	return args
 }
 
 func (c *travelCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	if len(c.Ends) < 2 {
 		return errors.New("give two places or more")
+	}
+	for i, end := range c.Ends {
+		c.Ends[i] = strings.TrimSpace(end)
 	}
 	last := len(c.Ends) - 1
 	trip := client.Trip{Query: c.Query, Origin: c.Ends[0], Via: c.Ends[1:last], Destination: c.Ends[last]}
@@ -81,32 +97,55 @@ func (c *travelCommand) Run(ctx context.Context, apiClient *client.Client) error
 	}
 	defer showWaiting("Reading history")()
 	var reply any
-	var forPeople func(*tabwriter.Writer)
+	var times []api.TravelTime
+	var r api.Reliability
 	switch {
 	case period == nil:
 		var t api.TravelTime
 		t, err = apiClient.TravelTime(ctx, trip)
-		reply, forPeople = t, func(w *tabwriter.Writer) { printTravelTimes(w, t) }
+		reply, times = t, []api.TravelTime{t}
 	case c.Step != 0:
-		var times []api.TravelTime
 		times, err = apiClient.TravelTimes(ctx, trip, *period)
-		reply, forPeople = times, func(w *tabwriter.Writer) { printTravelTimes(w, times...) }
+		reply = times
 	default:
-		var r api.Reliability
 		r, err = apiClient.Reliability(ctx, trip, *period)
-		reply, forPeople = r, func(w *tabwriter.Writer) { printReliability(w, &r) }
+		reply = r
 	}
 	if err != nil {
 		return err
 	}
+	nameOf := c.segmentNamer(ctx, apiClient)
 	return c.print(reply, func(w *tabwriter.Writer) {
 		limits := "the limits"
 		if route.AssumedLimit {
 			limits += ", some of which are assumed"
 		}
-		fmt.Fprintf(w, "%.0f m by %s. It takes %s at %s.\nThe times below are estimates.\n\n", route.LengthM, cmp.Or(strings.Join(route.Streets, ", "), "unnamed roads"), minutes(&route.FreeFlowS), limits)
-		forPeople(w)
+		fmt.Fprintf(w, "%.0f m by %s. It takes %s at %s.\n", route.LengthM, cmp.Or(strings.Join(route.Streets, ", "), "unnamed roads"), minutes(&route.FreeFlowS), limits)
+		if s := route.Segments; len(s) > 0 { // A region has many streets of one name.
+			fmt.Fprintf(w, "It begins on %s, and ends on %s.\n", nameOf(s[0]), nameOf(s[len(s)-1]))
+		}
+		fmt.Fprint(w, "The times below are estimates.\n\n")
+		if period != nil && c.Step == 0 {
+			printReliability(w, &r)
+		} else {
+			printTravelTimes(w, times, nameOf)
+		}
 	})
+}
+
+// segmentNamer returns a function that gives a segment's name, or failing that its id.
+func (c *travelCommand) segmentNamer(ctx context.Context, apiClient *client.Client) func(id string) string {
+	names := map[string]string{"": ""}
+	return func(id string) string {
+		if _, asked := names[id]; !asked {
+			names[id] = id
+			list, _ := apiClient.FindPlaces(ctx, client.Search{Queries: []string{c.Query}, Segments: []string{id}})
+			for _, place := range list.Queries {
+				names[id] = cmp.Or(place.Name, id)
+			}
+		}
+		return names[id]
+	}
 }
 
 // minutes writes seconds as 4m14s.
@@ -124,12 +163,12 @@ func index(value *float64) string {
 	return fmt.Sprintf("%.2f", *value)
 }
 
-func printTravelTimes(w *tabwriter.Writer, times ...api.TravelTime) {
+func printTravelTimes(w *tabwriter.Writer, times []api.TravelTime, nameOf func(segment string) string) {
 	fmt.Fprintln(w, "FROM\tTO\tTIME\tDELAY\tINDEX\tLENGTH WITH READINGS\tNOTE")
 	for _, t := range times {
 		var notes []string
 		if t.Reason != "" {
-			notes = append(notes, strings.TrimSuffix(api.TravelReasonText(t.Reason)+": "+t.Segment, ": "))
+			notes = append(notes, strings.TrimSuffix(api.TravelReasonText(t.Reason)+": "+nameOf(t.Segment), ": "))
 		} else if t.Thin {
 			notes = append(notes, "few readings")
 		}

@@ -44,7 +44,7 @@ func TestAnOfficeFindsItsMorningQueueAndWhatThatCostsARoute(t *testing.T) {
 	run("history import " + file)
 	period := fmt.Sprintf(" --tz UTC --from %sT06:00 --to %sT10:00", monday.Format(time.DateOnly), monday.AddDate(0, 0, 1).Format(time.DateOnly))
 	for command, want := range map[string]string{
-		"travel quay hill":                             `(?s)^1368 m by Ring Road. It takes 55s at the limits.*estimates`,
+		"travel quay hill":                             `(?s)^1368 m by Ring Road. It takes 55s at the limits.\nIt begins on Ring Road eastbound.*, and ends on Ring Road eastbound.*estimates`,
 		"travel quay hill" + period:                    `mon-fri 6-10 +1m31s +37s +55s +3m21s +3m21s +1.67 +3.67 +3.65 +32 `,
 		"travel 5.1,52.1 5.11,52.1 --step 1h" + period: `(?s)^684 m.*07:00:00 +27s +0s +1.00.*08:00:00 +2m17s +1m49s +5.00`,
 		"bottlenecks" + period:                         `(?s)^1 bottleneck was found.\n.*Ring Road eastbound.* 2 +2h0m0s .* 07:00:00 +912 m +2m26s`,
@@ -57,6 +57,7 @@ func TestAnOfficeFindsItsMorningQueueAndWhatThatCostsARoute(t *testing.T) {
 			t.Errorf("%s printed no %s:\n%s", command, want, got)
 		}
 	}
+	mustRefuse(t, "travel -75.5,39.7 hill --dir "+r.Dir, "no street is within 200 m of longitude -75.5")
 	mustRefuse(t, "travel hill quay --dir "+r.Dir, "no way")
 	mustRefuse(t, "alert add none -q streets --dir "+r.Dir, "give one of")
 	mustRefuse(t, "alert add short -q streets --below 5 --min-length 100 --dir "+r.Dir, "only a bottleneck has a length")

@@ -58,6 +58,8 @@ func (c *worstCommand) fetch(ctx context.Context, apiClient *client.Client) (wor
 	return apiClient.WorstIn(ctx, search, *period)
 }
 
+const delayNote = "\nDelay is the hours that the reporting vehicles lose in an hour, if each reports every second. If each reports every 30 s, multiply it by 30."
+
 func (c *worstCommand) printRanking(w *tabwriter.Writer, worst *api.LatestAnswers) {
 	var reasons []string
 	leftOut := 0
@@ -80,8 +82,9 @@ func (c *worstCommand) printRanking(w *tabwriter.Writer, worst *api.LatestAnswer
 		a := &worst.Answers[i]
 		fmt.Fprintf(w, "%s\t%.3g\t%s\t%d\t%s\t%s\n", rank.Name, rank.Delay, c.againstLimit(rank), a.Count, verdictOf(rank, a), placeID(rank.Query, rank.Segment))
 	}
+	fmt.Fprintln(w, delayNote)
 	if slices.ContainsFunc(worst.Ranking, func(rank api.Rank) bool { return rank.Jam }) {
-		fmt.Fprintln(w, "\nOne vehicle that is parked, and that no other passes, can look like a jam.")
+		fmt.Fprintln(w, "One vehicle that is parked, and that no other passes, can look like a jam.")
 	}
 }
 

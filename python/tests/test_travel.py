@@ -21,6 +21,9 @@ def test_a_morning_queue_is_found_and_costs_its_route(cluster: Cluster, program:
     ]
     city.put_network("city", {"type": "FeatureCollection", "features": roads})
     city.add_network_query("streets", "city", window_s=300, refresh_s=10)
+    assert [q.segment for q in city.queries(selector="road=motorway")] == ["m0-eastbound", "m1-eastbound"]
+    with pytest.raises(TypeError, match="one query or segment"):
+        city.latest(city.queries("ring"))  # type: ignore[arg-type]
     day = pd.Timestamp.now("UTC").normalize() - pd.Timedelta("2D")
     times = pd.date_range(day + pd.Timedelta("6h"), periods=720, freq="30s")
     rows = [(f"{t.value}-{lon}", t.value // 10**6, lon, 52.1, 5 if t.hour == 7 else 25, 90) for t in times for lon in (5.103, 5.11)]

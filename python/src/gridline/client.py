@@ -232,10 +232,13 @@ class Client:
     def queries(self, search: str = "", *, selector: str = "", segments: bool | None = None) -> list[Query]:
         """Lists the standing queries, or those whose id or name has all the words of `search` and whose labels match `selector`.
 
-        With `segments`, which is the default for a `search`, a query on a network is listed as those of its segments that match.
+        With `segments`, a query on a network is listed as those of its segments that match. That is the default for a `search`,
+        and for a `selector` that matches only segments.
         """
         by_segment = bool(search) if segments is None else segments
         reply = self.request("GET", _url("/v1/queries", search=search, selector=selector, segments="true" if by_segment else ""), timeout_s=60)
+        if selector and not reply["queries"] and segments is None and not by_segment:
+            return self.queries(selector=selector, segments=True)
         return [Query.from_json(q) for q in reply["queries"]]
 
     def change_query(self, id: str, **changes: Unpack[Changes]) -> Query:
@@ -249,9 +252,11 @@ class Client:
         """Returns the newest answer of a query, or of one segment of a query on a network."""
         if isinstance(id, Query):
             return self.latest(id.id, id.segment or segment)
+        if not isinstance(id, str):
+            raise TypeError("latest takes one query or segment; for several, call watch_frames")
         reply = self.request("GET", _url(_path(id) + "/latest", segment=segment))
         if "answers" in reply:
-            raise ValueError(f"query {id!r} is on a network: name a segment")
+            raise ValueError(f"query {id!r} is on a network: name a segment, or call watch_frames for all of them")
         return Answer.from_json(reply)
 
     def worst(
