@@ -184,7 +184,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Did any check get weaker?](checks-reviewed.md) | Not those of Raft, but pairs were held to fewer than they could pass. |
 | [A review of the work on speed](speed-review.md) | No wrong answer, but a stolen station had three new ways to stop others. |
 | [The tests of the Raft core, ported](ported-tests.md) | Each old test, and its successor or why it has none. The port found seven bugs. |
-| [Tried by someone new](newcomer.md) | Five tasks from the documents alone. What had been tried only on the demo stumbled on a second city. |
+| [Tried by someone new](newcomer.md) | Five tasks from the documents alone. What had been tried only on the demo stumbled on a second city. Later, a town and a state on a thin, late feed. |
 | [The archive, tried as an office would](office.md) | Recorded readings were counted exactly. The false figures were where an import, a backfill or an old cluster ended. It also has `apply`, which plans with the gateway's own checks, and rules with selectors. |
 | [Scaling out](scaling-out.md) | What broke on the way to many machines. |
 | [The failures of real cabinets](cabinets.md) | Members are apart in both directions, a station that flaps loses its seats, and only some groups copy their frames at once. |

@@ -147,7 +147,7 @@ func (g graceSpan) seconds() int { return (int(g) + 999) / 1000 }
 
 // graceFlag makes queries wait for late readings.
 type graceFlag struct {
-	Grace graceSpan `aliases:"wait" placeholder:"30s" help:"Wait so long for late readings before each answer, up to the city's late_s. Without it they still count, in the windows that are answered after they arrive."`
+	Grace graceSpan `name:"wait" aliases:"grace" placeholder:"30s" help:"Wait so long for late readings before each answer, up to the city's late_s. Without it they still count, in the windows that are answered after they arrive."`
 }
 
 // graceMS rounds the flag up to the city's grace_ms plus whole seconds.

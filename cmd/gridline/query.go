@@ -144,7 +144,7 @@ func (*queryAddCommand) Help() string {
   gridline query add harbor --area harbor.geojson -p 50,99 --window 5m
   gridline query add ring-road --area road.geojson --width 30 -p 85 --min-speed 5
   gridline query add northbound --area road.geojson --width 30 -p 85 --heading north --weight distance --above 50
-  gridline query add bus/ --area stretches.geojson --width 20 --direction along --class bus --grace 2m
+  gridline query add bus/ --area stretches.geojson --width 20 --direction along --class bus --wait 2m
   gridline query add roads --network city --window 5m --refresh 10s --weight distance
   gridline query add district/ --area districts.geojson --name-by NAME`
 }

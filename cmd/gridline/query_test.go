@@ -51,6 +51,8 @@ func TestAPersonCanAskWatchAlertAndExport(t *testing.T) {
 		{"query add unseen -w 3600 --min-speed 580", "Registered unseen"}, // nearly all its window is before the cluster began
 		{"alert add quiet -q unseen --below 10", "Rule quiet"},
 		{"watch unseen -n 3", "% observed"},
+		{"alert list", "no_verdict"},
+		{"query rm unseen", "Deleted unseen"},
 		{"alert list", "no_data since"},
 		{"export all -n 3 -o " + filepath.Join(files, "answers.parquet"), "Wrote 3 answers"},
 		{"query change private --name Quay --limit 36 --patience 9s --json", `"limit_mps":10`},
