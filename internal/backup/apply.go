@@ -30,7 +30,7 @@ func (p *Plan) Apply(ctx context.Context, apiClient *client.Client) (refused []s
 type applier struct {
 	*Plan
 	client *client.Client
-	full   atomic.Bool // waiting for room has been of no use
+	full   atomic.Bool // the cluster has refused a step for lack of room in every try, so no other step waits for room
 
 	mu       sync.Mutex
 	outcomes map[item]error // nil for a step that was taken
@@ -40,6 +40,9 @@ func newApplier(p *Plan, apiClient *client.Client) *applier {
 	return &applier{Plan: p, client: apiClient, outcomes: map[item]error{}}
 }
 
+// run takes the steps in an order in which each can succeed: late_s, then deletions of rules and queries, which make room, then
+// networks, queries and rules, since each may need the one before, and last the deletions of networks. A query and its rules are tied
+// if neither can go first; moveTogether takes those.
 func (a *applier) run(ctx context.Context) error {
 	if len(a.Steps) > 0 && a.Steps[0].Kind == settingKind {
 		if _, err := a.client.RaiseLate(ctx, a.wanted.LateS); err != nil {
@@ -122,7 +125,9 @@ func (p *Plan) requestLength(steps []Step) (n int) {
 	return n
 }
 
-// takeBatch tries again where there was no room, since new queries count with a generous estimate at first.
+// takeBatch takes the steps of one request, and records each outcome. It returns an error only for a failure that should stop the
+// whole plan. Steps that were refused for lack of room are tried again after a pause, since the cluster counts new queries with a
+// generous estimate until it has measured them.
 func (a *applier) takeBatch(ctx context.Context, steps []Step) error {
 	const mostTries, pause = 5, 2 * time.Second
 	for tries := 1; ; tries++ {
@@ -188,7 +193,8 @@ func (a *applier) sendRule(ctx context.Context, s Step) error {
 	return nil
 }
 
-// editOf names the generation of each query that the plan has seen, so that no newer one is touched.
+// editOf returns the request for some steps of queries. It names the generation of each query that the plan was made from, so that the
+// cluster refuses the step if someone has put another query under that id meanwhile.
 func (p *Plan) editOf(steps []Step) api.Edit {
 	edit := api.Edit{GenerationOf: map[string]uint64{}}
 	for _, s := range steps {

@@ -5,6 +5,15 @@
 // with another city file.
 //
 // A [Folder] has the same JSON in files that people keep by hand, and a [Plan] makes a cluster agree with one.
+//
+// A restore is the same work: it treats the backup as a Folder, makes a Plan, and applies it. The package uses these words:
+//
+//   - The wanted folder is what the files or the backup say, and the present folder is what the cluster has.
+//   - To change a query is to edit it in place, which keeps its history. To replace it is to end it and create another with its id.
+//   - To prune is to delete from the cluster what the wanted folder lacks.
+//   - A mistake is what is wrong with one query, rule or network of a folder, and a refusal is the cluster's rejection of one step.
+//   - A rule is on the figure that it tests, such as a percentile. It is idle if none of its queries' answers has that figure.
+//   - A query's subject is a hash of all that decides what its bins count. History passes only to a query with the same subject.
 package backup
 
 import (
@@ -32,7 +41,8 @@ import (
 // format changes only when an older program would restore a backup wrongly.
 const format = 1
 
-// A Backup is queries and rules, by id.
+// A Backup is the content of a backup file: a cluster's queries, rules and networks by id, and the settings that were changed while it
+// ran.
 type Backup struct {
 	Format  int                  `json:"gridline_backup"`
 	Cluster string               `json:"cluster"`
@@ -44,18 +54,18 @@ type Backup struct {
 
 	Histories []History `json:"histories,omitempty"` // in order of generation; none in a backup of 0.7.0
 
-	LateS         int   `json:"late_s,omitempty"`          // the city file lacks a raise in the running cluster
-	LaterGracesMS []int `json:"later_graces_ms,omitempty"` // in its place, in backups before 0.10.0
+	LateS         int   `json:"late_s,omitempty"`          // the running cluster's, which may have been raised above its city file's
+	LaterGracesMS []int `json:"later_graces_ms,omitempty"` // what backups before 0.10.0 have in place of LateS
 
-	TimeZone string `json:"time_zone,omitempty"` // likewise
+	TimeZone string `json:"time_zone,omitempty"` // the running cluster's, which may also differ from its city file's
 
 	Masks []api.Mask `json:"masks,omitempty"`
 
-	Banned []string `json:"banned,omitempty"` // stations, whose certificates another cluster may accept too
+	Banned []string `json:"banned,omitempty"` // names of stations; another cluster may accept their certificates too
 
 	Audit []api.AuditEntry `json:"audit,omitempty"` // for people to read; a restore leaves the cluster's own log as it is
 
-	read bodies // as Parse found them
+	read bodies // the JSON of each query, rule and network as Parse found it, for Restore to check against the API's schema
 }
 
 // Take returns a backup of everything that had been acknowledged when it was called. It
@@ -127,9 +137,9 @@ func hiddenWebhook(rule string) error {
 // Write encodes a backup.
 func (b *Backup) Write(w io.Writer) error { return json.NewEncoder(w).Encode(b) }
 
-// Save replaces a file in one step, so that a failure leaves the last backup intact.
-// Only its owner can read it, for a webhook's URL may hold a secret.
-// If the file held another cluster's backup, it returns where that is now.
+// Save writes the backup to a file, which it replaces in one step, so that a failure leaves the last backup intact. Only the file's
+// owner can read it, since a webhook's URL may hold a secret. If the file held another cluster's backup, Save first copies that to
+// another name, and returns the name.
 func (b *Backup) Save(path string) (aside string, _ error) {
 	text, err := json.Marshal(b)
 	if err == nil {
@@ -141,7 +151,9 @@ func (b *Backup) Save(path string) (aside string, _ error) {
 	return aside, disk.ReplacePrivate(path, append(text, '\n'))
 }
 
-// setAside copies another cluster's backup to a name with its time. That cluster may be lost, and this one not yet restored from it.
+// setAside copies the file at path to a name with its time, if it is a backup of another cluster, and returns that name. The other
+// cluster may have been lost, and this one be its replacement, not yet restored. A scheduled backup would then overwrite the only copy
+// of the queries with an empty one.
 func (b *Backup) setAside(path string) (aside string, _ error) {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
 		return "", nil // there is nothing to lose, or writing fails too
@@ -192,14 +204,20 @@ type Result struct {
 
 // Options are the choices of a restore.
 type Options struct {
-	Replace   bool // what has an id, and cannot be changed in place, is replaced
-	NoHistory bool
+	Replace   bool  // a query, rule or network that differs from the backup's, and cannot keep its place, is replaced and not refused
+	NoHistory bool  // the backed-up cluster's history is not taken over
 	Unedited  bool  // the queries are as they were backed up, so their history can be found by id
 	MovedMS   int64 // as in api.Continuation
 }
 
-// Restore takes over the history, sets the bans, raises late_s, registers the queries and then the rules, which become the
-// caller's, and gives the queries their bins. A refused query or rule does not stop the others; any other failure does.
+// Restore puts the backup into a cluster. In order, it:
+//
+//   - has the cluster take over the backed-up cluster's history;
+//   - sets the bans and masks, raises late_s, and sets the time zone;
+//   - registers the networks, queries and rules, which then belong to the caller;
+//   - links each query to its bins in that history.
+//
+// What the cluster refuses is listed in the result, and does not stop the rest. Any other failure ends the restore.
 func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Options) (r Result, err error) {
 	a := restorer{Backup: b, Options: o, client: apiClient, result: &r}
 	err = a.takeOver(ctx)
@@ -225,7 +243,8 @@ func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, o Option
 	return r, err
 }
 
-// restoreQueriesAndRules applies the backup as if it were a folder, except that a mistake stops only what it is in.
+// restoreQueriesAndRules applies the backup as if it were a folder, and deletes nothing. A mistake in a folder stops all of it, but
+// here it stops only the query, rule or network that has the mistake, which is reported as refused.
 func (b *Backup) restoreQueriesAndRules(ctx context.Context, apiClient *client.Client, replace bool, r *Result) error {
 	if len(b.Queries)+len(b.Rules)+len(b.Networks) == 0 {
 		return nil
@@ -287,7 +306,8 @@ func (b *Backup) restoreQueriesAndRules(ctx context.Context, apiClient *client.C
 // secondsAfter returns by how many seconds, rounded up, a length exceeds a cluster's grace_ms.
 func secondsAfter(ms, firstMS int) int { return max(0, ms-firstMS+999) / 1000 }
 
-// roundGraces makes each query's wait a cluster's grace_ms plus whole seconds.
+// roundGraces rounds each query's grace_ms up to a value that the cluster accepts: its own grace_ms, which is firstMS, plus whole
+// seconds. It returns how many queries it has changed.
 func (f *Folder) roundGraces(firstMS int) (rounded int) {
 	for _, q := range f.Queries {
 		if ms := firstMS + 1000*secondsAfter(q.GraceMS, firstMS); q.GraceMS != 0 && ms > q.GraceMS {
@@ -298,7 +318,8 @@ func (f *Folder) roundGraces(firstMS int) (rounded int) {
 	return rounded
 }
 
-// restoreLate raises late_s only if the cluster's is too short, since a raise needs an administrator's token.
+// restoreLate raises the cluster's late_s to what the backup's queries need. It makes no request if late_s is long enough, since a
+// raise needs an administrator's token.
 func (b *Backup) restoreLate(ctx context.Context, apiClient *client.Client, r *Result) error {
 	city, err := apiClient.City(ctx)
 	if err != nil {
@@ -327,12 +348,13 @@ func (b *Backup) restoreLate(ctx context.Context, apiClient *client.Client, r *R
 	return nil
 }
 
-// changeable reports whether one query can be made into another, and keep its history.
+// changeable reports whether the query old can be edited into q in place, and so keep its history. If not, it must be replaced.
 func changeable(old, q *api.Query) bool {
 	return subjectOf(old) == subjectOf(q) && old.MinCount == q.MinCount && old.GraceMS == q.GraceMS && keepsHistory(old) == keepsHistory(q) && old.BackfillFromMS == q.BackfillFromMS
 }
 
-// changeTo returns the change that makes one query into another, if there is one.
+// changeTo returns the request that edits the query old into q. It sets every field that can be edited, and removes the labels that q
+// lacks. The request is of use only if ok, which says that the query is changeable.
 func changeTo(old, q *api.Query) (_ api.Change, ok bool) {
 	const usualPatienceS = 5.0
 	anew := map[string]string{}

@@ -26,23 +26,23 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 )
 
-// A Folder is queries, rules and networks, by id.
+// A Folder is a set of queries, rules and networks, by id. It is read either from JSON files (ReadFolder) or from a cluster (Present).
 type Folder struct {
 	Queries map[string]*api.Query
 	Rules   map[string]*api.Rule
 	LateS   int // the least late_s that the cluster must have
 
-	Networks map[string]*api.NetworkMap // none of a cluster's, until FetchMaps
+	Networks map[string]*api.NetworkMap // empty in a cluster's folder until FetchMaps
 	versions map[string]string          // of the networks
 
 	idle map[string]bool // the rules that no query answers, and that are kept all the same
 
-	files      map[item]string // from which each was read
+	files      map[item]string // the file from which each was read
 	mistakes   map[item]error
-	registered map[string]*api.Registered // if it is a cluster's
+	registered map[string]*api.Registered // only in a cluster's folder: the queries as the cluster lists them
 
-	fromBackup    bool // a cluster has accepted its rules before
-	sparesQueries bool // none is to be replaced
+	fromBackup    bool // a cluster has accepted its rules before, perhaps by the laxer checks of an older release
+	sparesQueries bool // no query of the cluster is to be replaced
 }
 
 type item struct{ kind, id string }
@@ -154,7 +154,8 @@ func ReadFolder(root string) (*Folder, error) {
 	return f, f.firstMistake()
 }
 
-// jsonFiles follows links, since what it left out would be pruned.
+// jsonFiles lists the .json files at or below a path. A file that the user named counts whatever its extension. It follows symbolic
+// links, since the queries of a file that it left out would be pruned from the cluster.
 func jsonFiles(path string, named bool) (paths []string, _ error) {
 	info, err := os.Stat(path)
 	if err != nil || !info.IsDir() && !named && !strings.EqualFold(filepath.Ext(path), ".json") {
@@ -210,7 +211,8 @@ func (f *Folder) add(path string, b bodies, schemas *huma.ModelValidator) error 
 	return cmp.Or(readEach(f, queryKind, path, b.Queries, f.Queries, schemas), readEach(f, ruleKind, path, b.Rules, f.Rules, schemas), f.readNetworks(path, b.Networks))
 }
 
-// readEach holds each body to the API's schema, so that a misspelt field is not taken for one that was left out.
+// readEach decodes the queries or rules of one file into a map, and notes those with mistakes. It checks each against the API's
+// schema, so that a misspelt field is not taken for one that was left out. It fails only for an id that is in two files.
 func readEach[T any](f *Folder, kind, path string, bodies map[string]jsontext.Value, into map[string]*T, schemas *huma.ModelValidator) error {
 	for _, id := range slices.Sorted(maps.Keys(bodies)) {
 		if other, twice := f.files[item{kind, id}]; twice {

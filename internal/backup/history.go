@@ -15,8 +15,9 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A History says where a query's bins are in its cluster's folder, and what they count.
-// It stands apart from the query, which people edit: a query with another id still finds it, and one with another area does not.
+// A History says under which generation a query's bins are stored in its cluster's folder of the history store, and what they count.
+// It is kept apart from the query, because people edit backups: a query whose id was edited still finds its history by the subject,
+// and one whose area was edited does not get bins of another area.
 type History struct {
 	Query      string `json:"query"`
 	Generation uint64 `json:"generation"`
@@ -63,7 +64,7 @@ type Continued struct {
 	Queries int                 `json:"queries"`
 	Folders []api.EarlierFolder `json:"folders,omitempty"`
 	Move    *api.Span           `json:"move,omitempty"`
-	Notes   []string            `json:"notes,omitempty"` // on what it has not
+	Notes   []string            `json:"notes,omitempty"` // on history that was not brought along
 }
 
 // A restorer restores one Backup into a cluster.
@@ -85,7 +86,8 @@ func (a *restorer) sameCluster(ctx context.Context) (bool, error) {
 	return status.Cluster == a.Cluster, err
 }
 
-// takeOver has the cluster continue the backed-up one's history. A conflict has a remedy, so it ends the restore before that has changed anything.
+// takeOver has the cluster continue the history of the backed-up cluster, if that is another. It is a restore's first step, so that a
+// conflict, which the user can remedy, ends the restore before anything has changed.
 func (a *restorer) takeOver(ctx context.Context) error {
 	a.NoHistory = a.NoHistory || a.Cluster == ""
 	if a.NoHistory {
@@ -107,7 +109,8 @@ func (a *restorer) takeOver(ctx context.Context) error {
 	return a.unlessRefused(err)
 }
 
-// unlessRefused notes why the cluster will not continue the history. The queries are of use without it.
+// unlessRefused returns err, unless it is the cluster's refusal to continue the history. A refusal is noted in the result, and the
+// restore goes on without history, since the queries are still of use.
 func (a *restorer) unlessRefused(err error) error {
 	switch client.StatusOf(err) {
 	case http.StatusForbidden, http.StatusNotFound: // There may be none.

@@ -10,7 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/labels"
 )
 
-// moves returns, by query, the steps of the rules that are on something which that query is to lose.
+// moves returns, by query, the steps that replace a rule which tests a figure that the query has now and is about to lose.
 func (p *Plan) moves() map[string][]Step {
 	stepped, moves := map[string]bool{}, map[string][]Step{}
 	for _, s := range p.Steps {
@@ -28,9 +28,9 @@ func (p *Plan) moves() map[string][]Step {
 	return moves
 }
 
-// moveTogether takes the steps of queries whose rules move with them, say to another percentile. Neither can go first.
-// So each query gains what the new rules are on, then the rules move, and then the query loses the rest.
-// If it is refused that, the first two are undone.
+// moveTogether takes the steps of queries whose rules move with them, say to another percentile. Neither can go first, because a rule
+// must test a figure that its query has. So it works in three stages: each query is widened by the figures that the new rules test,
+// the rules are replaced, and the query takes its wanted form. If the cluster refuses a query's last stage, the first two are undone.
 func (a *applier) moveTogether(ctx context.Context, queries []Step, moves map[string][]Step) error {
 	widened := newFolder()
 	var widening, rules []Step
@@ -89,7 +89,7 @@ func (p *Plan) selected(r *api.Rule, queries []Step) (ids []string) {
 	return ids
 }
 
-// undo makes some rules, and then some queries, what they were.
+// undo puts some rules, and then some queries, back as the plan found them, and records why their steps have failed.
 func (a *applier) undo(ctx context.Context, rules, queries []Step) error {
 	back := newApplier(&Plan{present: a.present, wanted: a.present}, a.client)
 	if err := back.take(ctx, rules); err != nil {
@@ -108,7 +108,7 @@ func (a *applier) undo(ctx context.Context, rules, queries []Step) error {
 	return nil
 }
 
-// answering returns a query that has what a rule is on, too.
+// answering returns a copy of a query that also gives the percentile or threshold that a rule tests.
 func answering(q api.Query, r *api.Rule) api.Query {
 	if r.ThresholdMPS != nil {
 		q.ThresholdsMPS = append(slices.Clip(q.ThresholdsMPS), *r.ThresholdMPS)

@@ -58,14 +58,15 @@ func (s Step) String() string {
 type Plan struct {
 	Steps     []Step // by action, kind and id
 	Unchanged int
-	Unlisted  int      // are in the cluster alone
+	Unlisted  int      // how many are only in the cluster, and are left there
 	Notes     []string // on what will not be quite as the folder has it
 
 	present, wanted *Folder
-	revision        int64 // from before present was read, or 0
+	revision        int64 // the cluster's, from before present was read, or 0; a rule or network that has changed since is not overwritten
 }
 
-// NewPlan checks a folder as a gateway would, and compares it with a cluster. With prune, what the folder lacks is deleted if it matches within.
+// NewPlan checks a folder as a gateway would, and compares it with a cluster. It fails if the folder has any mistake. With prune, the
+// plan deletes what the folder lacks, as far as its labels match the selector within; nil matches everything.
 func NewPlan(ctx context.Context, apiClient *client.Client, wanted *Folder, prune bool, within labels.Selector) (*Plan, error) {
 	p, err := planAround(ctx, apiClient, wanted, prune, within)
 	if err != nil {
@@ -75,7 +76,7 @@ func NewPlan(ctx context.Context, apiClient *client.Client, wanted *Folder, prun
 	return p, wanted.firstMistake()
 }
 
-// planAround is NewPlan, but only notes the folder's mistakes, and has no step for what they are in.
+// planAround is NewPlan that does not fail for mistakes. It notes them in the folder, and makes no step for what has one.
 func planAround(ctx context.Context, apiClient *client.Client, wanted *Folder, prune bool, within labels.Selector) (*Plan, error) {
 	place, err := apiClient.City(ctx)
 	if err != nil {
@@ -130,7 +131,9 @@ func planAround(ctx context.Context, apiClient *client.Client, wanted *Folder, p
 	return p, nil
 }
 
-// allowFor keeps what the cluster's settings make of a query from being taken for a difference, which would end its history.
+// allowFor adjusts the wanted queries for the cluster's settings. archive_min_count raises a query's min_count when it is registered,
+// and a cluster without an archive cannot backfill. Such a query differs from its file although nobody has edited it, and the plan
+// would otherwise replace it, which ends its history.
 func (p *Plan) allowFor(place api.City) {
 	raised, unsure, unfilled, running := 0, 0, 0, 0
 	for id, q := range p.wanted.Queries {
@@ -199,6 +202,8 @@ func minCountOf(old *api.Registered, q api.Query) uint64 {
 	return asked
 }
 
+// add appends a step that compare has proposed. A replacement becomes a change if the query can be edited in place, and no step at all
+// if nothing differs.
 func (p *Plan) add(s Step, prune bool) {
 	old := p.present.Queries[s.ID]
 	if s.Kind == queryKind && len(s.Fields) > 0 {
@@ -233,7 +238,8 @@ func (p *Plan) normalize(c *city.City) {
 	}
 }
 
-// checkLimits keeps a share above the old limit from being taken for that above the new one. A dumped file states the limit twice.
+// checkLimits checks the queries whose limit_mps is edited. A dumped file states the limit twice, as limit_mps and among the
+// thresholds. If only the first is edited, the share above the old limit could be taken for the share above the new one.
 func (p *Plan) checkLimits() {
 	for _, s := range p.Steps {
 		if s.Kind == queryKind && slices.Contains(s.Fields, "limit_mps") {
@@ -242,7 +248,7 @@ func (p *Plan) checkLimits() {
 	}
 }
 
-// checkRules holds each rule that is to be made against its query as that will be.
+// checkRules notes the mistakes of the wanted rules. It checks each against its query as that will be once the plan is applied.
 func (p *Plan) checkRules(prune bool, prunable *Folder) {
 	for id, r := range p.wanted.Rules {
 		q := p.wanted.Queries[r.Query]
@@ -259,7 +265,8 @@ func (p *Plan) checkRules(prune bool, prunable *Folder) {
 	}
 }
 
-// compare returns a step for all that is wanted or prunable. What is present too gets Replace, with the fields that differ, if any.
+// compare proposes a step for each id that is wanted or prunable: Add, Delete, or Replace if the id is both wanted and present. A
+// Replace lists the fields that differ, which may be none.
 func compare[T any](kind string, present, wanted, prunable map[string]*T) []Step {
 	ids := slices.Collect(maps.Keys(wanted))
 	steps := make([]Step, len(ids))

@@ -16,6 +16,9 @@ import (
 	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
+// This file takes data from frames into the open seconds. Each second's Coverage records which slots have been taken, and a share's
+// readings are kept only if all its slots were still missing. That is what makes a repeated frame harmless.
+
 // Offer lets each pending second take what it is missing from a frame.
 func (t *Table) Offer(now node.Now, f *framecache.Frame) {
 	for _, p := range t.bySecond[f.Second] {
@@ -23,7 +26,8 @@ func (t *Table) Offer(now node.Now, f *framecache.Frame) {
 	}
 }
 
-// offerCached returns about how many shares it has looked at.
+// offerCached offers a second the frames of some groups that the merger has already. It returns about how many shares it has looked
+// at, as a measure of the work.
 func (t *Table) offerCached(now node.Now, p *Second, groups []city.StationID) (shares int) {
 	for _, group := range groups {
 		for _, f := range append(t.config.Cache.FramesOf(p.second, group, p.missing(group)), t.config.Recent.Frames(p.second, group)...) {
@@ -70,8 +74,10 @@ func (t *Table) takePlain(now node.Now, p *Second, f *framecache.Frame) bool {
 	return t.takeShares(now, p, f, rest) || took
 }
 
-// takePart takes a part of a frame. A reduced part, which was packed for certain queries, is taken only if all the span's queries can use it. The
-// exception is a live delivery, which suits all but the newest queries. The newest find out when the span is built, and fetch the second again.
+// takePart takes what a second is missing from one part of a packed frame, and reports whether it took anything.
+//
+// A reduced part was packed for certain queries, and is taken only if all the span's queries can use it. The exception is a live
+// delivery, which suits all but the newest queries. Those find out when the span is built, and fetch the second again.
 func (t *Table) takePart(now node.Now, p *Second, f *framecache.Frame, part *form.Part) (took bool) {
 	shares := f.Shares[part.First:part.End]
 	switch {
@@ -99,7 +105,7 @@ func (t *Table) takeSketched(p *Second, f *framecache.Frame, shares []frame.Shar
 	return true
 }
 
-// keep adds shares that have all been taken to the span's data.
+// keep adds shares to the span's data. The caller has already recorded their slots as taken.
 func (s *Second) keep(f *framecache.Frame, shares []frame.Share) {
 	for i := range shares {
 		s.Coverage.ObserveShare(&f.Frame.Frame, shares[i].Cell, shares[i].Slots)
@@ -187,7 +193,8 @@ func (t *Table) take(now node.Now, p *Second, f *framecache.Frame, cell grid.Cel
 	return result == coverage.Taken
 }
 
-// takeDelayed does not make the span dirty. The shares or the transfers of the same cells do, once they can be used.
+// takeDelayed keeps those of a frame's delayed readings that the second has not taken yet. It does not make the span dirty: the shares
+// or the transfers of the same cells do that, once they can be used.
 func (s *Second) takeDelayed(f *framecache.Frame) {
 	shares, data := s.Coverage.TakeDelayed(&f.Frame.Frame), &s.span.Data
 	if len(shares) > 0 {

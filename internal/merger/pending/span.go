@@ -12,6 +12,14 @@
 // While a live second's missing frames can still be expected, it is built only for the queries that have all their data, and
 // holds that data for the others. So each query is built once, however the frames trickle in. After that it is built for all
 // of them, and what comes later is added in increments, so that a station that stays away ties up no frames.
+//
+// The package also uses these words:
+//
+//   - To offer a frame is to let the open seconds take from it the slots that they still miss.
+//   - To build a span is to turn the data that it has taken into its queries' panes. Package build does that.
+//   - A query's cadence is the length of its step: the seconds that it counts in one pane.
+//   - A deferred query is one that package budget has found costly, and that is built after the others, which are prompt.
+//   - A growing span gains a second at a time until its queries' step ends.
 package pending
 
 import (
@@ -36,7 +44,7 @@ import (
 type Span struct {
 	From     reading.Second
 	Seconds  []*Second
-	Cadence  reading.Second // its queries'
+	Cadence  reading.Second // the length of its queries' step
 	Priority fetch.Priority
 	Deferred bool           // it is a new second of the deferred queries
 	Left     reading.Second // from its end to the end of its queries' step, when answers may be due
@@ -51,7 +59,7 @@ type Span struct {
 	// No other may start meanwhile, since builds must be counted in order.
 	Building bool
 
-	book        *orders.Book // has at least its queries
+	book        *orders.Book // describes at least the span's queries, for stations that pack frames
 	pushdown    bool         // there is one query, and the stations may compute its panes
 	onlyDelayed bool         // see OpenDelayed
 	whole       bool         // it is all of its queries' step
@@ -60,20 +68,20 @@ type Span struct {
 	growing    bool
 	unsearched int
 
-	opened     time.Duration // its last second
+	opened     time.Duration // when its last second was opened
 	dirty      bool
 	held       bool // it is dirty only because it holds data for some queries
 	dirtySince time.Duration
 	due        time.Duration // when to build, if it is dirty
 
-	shrunkAtAge reading.Second
+	shrunkAtAge reading.Second // see Table.shrink
 }
 
 // Data is what a span has taken.
 type Data struct {
 	Shares  [][]frame.Share
 	Delayed []pane.Delayed
-	Reduced []*form.Part // of which shares or panes were taken, and that not every query can use
+	Reduced []*form.Part // the parts that were taken and were packed for certain queries, so that others cannot use them
 	Bytes   int
 }
 
@@ -98,7 +106,8 @@ func (p *Span) complete() bool {
 // Waited returns how long the span has been dirty.
 func (p *Span) Waited(now node.Now) time.Duration { return now.Mono - p.dirtySince }
 
-// Hold leaves only the given queries, and puts off their build until more data comes, or is no longer expected.
+// Hold is called after a build that served only the queries with complete data. It keeps the span's data for the given other queries,
+// and puts off their build until more data comes, or MaxHold has passed.
 func (p *Span) Hold(queries []*query.State) {
 	p.Queries, p.held, p.due = queries, true, p.opened+MaxHold
 }

@@ -19,18 +19,21 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// An Archiver writes the readings of one territory to the archive, a piece for each home and span of seconds of arrival.
+// An Archiver copies one territory's readings from the stations' frames to the archive. It works in pieces: one file for each home and
+// short span of seconds of arrival.
 //
-// It keeps nothing on disk. The view says before which second all is archived, and the stations keep every later frame.
-// So it starts there, and reports how far it has got, from which the coordinators move that second on.
-// The second merger of a pair writes only the pieces that the first has left for a while. If both write one, it is the same file.
+// It keeps nothing on disk. The view has the second before which everything is archived, and the stations keep every later frame. The
+// archiver starts at that second and reports its progress (Before and Waiting), and the coordinators then let the stations drop
+// frames. So a piece must count as done only once it is in the store.
+//
+// The second merger of a pair writes only the pieces that are overdue. If both mergers write a piece, it is the same file.
 type Archiver struct {
 	ArchiverConfig
-	length reading.Second
-	newest reading.Second
+	length reading.Second // of a piece
+	newest reading.Second // as given to the last Tick
 
 	pieces   []*piece       // that are due and not yet written, oldest first; any that the store has lost are among them
-	listedTo reading.Second // the end of the last that was added to them
+	listedTo reading.Second // the end of the newest piece that has been added to pieces
 	stopped  bool
 
 	checking  bool
@@ -59,29 +62,31 @@ type piece struct {
 	past.Extent
 	busy   bool // it is being read or written
 	again  bool // it was written before, and the store has lost or damaged it
-	whole  bool // some reading of it has lacked nothing
+	whole  bool // some attempt to read it has got every frame
 	readAt time.Duration
-	block  *past.Block // once it has been read
+	block  *past.Block // its readings, once they are ready to be written
 
-	// Once a reading has lacked something.
+	// The following are set once an attempt to read the piece has lacked frames.
 	tries   int
 	retryAt reading.Second
-	unheard []city.StationID
-	mayCome bool
-	lostAt  reading.Second // since when there has been nothing to wait for
+	unheard []city.StationID // the stations that may have the missing frames, and did not reply
+	mayCome bool             // a missing frame may still be made
+	lostAt  reading.Second   // since when every attempt has found that the missing frames cannot come, or 0
 }
 
 const (
 	// piecesAtOnce bounds the memory and the cores that archiving takes.
 	piecesAtOnce = 3
-	// A read that takes longer than usual waits for a station, and must not hold up the others.
+	// A read that takes longer than usualRead is waiting for a station, and no longer counts against piecesAtOnce, so that it does not
+	// hold up other homes. mostWaiting limits the pieces in progress with such reads included.
 	usualRead, mostWaiting = 300 * time.Millisecond, 48
 	maxPieces              = 1 << 14
 	readPatience           = 10 * time.Second
 
 	// In seconds.
 	longestRetry = 60
-	// sureLoss is for how long the evidence of a loss must stand. Stations hear of a close, and repair each other, a moment later than a merger may ask.
+	// sureLoss is for how long frames must seem lost before the archive records them as missing. Stations hear that an epoch was closed,
+	// and copy frames to each other, a moment later than a merger may ask them.
 	sureLoss = 20
 )
 
@@ -96,7 +101,8 @@ func (a *Archiver) Stop() { a.stopped = true }
 // Before returns the second of arrival before which all of the territory is archived.
 func (a *Archiver) Before() reading.Second { return a.beforeWithout(nil) }
 
-// Waiting returns the homes that have long lacked some readings, and the second of arrival before which the others are archived.
+// Waiting returns the homes that have a late piece whose frames could not be read, and the second of arrival before which all other
+// homes are archived. With that, one absent station does not make every station keep its frames.
 func (a *Archiver) Waiting() ([]city.StationID, reading.Second) {
 	homes := map[city.StationID]bool{}
 	for _, p := range a.pieces {
@@ -143,7 +149,8 @@ func (a *Archiver) Tick(now node.Now, newest reading.Second) {
 // usualTime is how long after its end a piece is written in normal running, and the coordinators have heard of that.
 func (a *Archiver) usualTime() reading.Second { return 5 + min(a.length, 60) }
 
-// work starts whatever can be started.
+// work writes the pieces that have been read, and starts as many reads as the limits allow. Before it reads an overdue piece it lists
+// the store, where the partner may have put that piece already.
 func (a *Archiver) work(now node.Now) {
 	if a.stopped || a.checking || a.failure != nil && a.newest < a.failedAt+retryAfter {
 		return
@@ -176,8 +183,9 @@ func (a *Archiver) overdue(p *piece) bool { return a.newest >= p.To+a.usualTime(
 
 func (a *Archiver) isLate(p *piece) bool { return a.newest >= p.To+2*a.usualTime() }
 
-// next chooses a piece to read: a new one, while the cache has its frames; or else the oldest that has not been tried;
-// or else the one that has waited longest to be tried again.
+// next chooses a piece to read, or returns nil. It prefers a fresh piece, whose frames are still in the merger's cache; then the
+// oldest piece that has not been tried; and then, if mayRetry, the one whose retry has been due longest. A merger that follows its
+// partner takes only overdue pieces.
 func (a *Archiver) next(follows, mayRetry bool) *piece {
 	var untried, again *piece
 	for _, p := range a.pieces {
@@ -213,9 +221,14 @@ func (a *Archiver) check() {
 	})
 }
 
-// read gets a piece's block. It does without a frame that was given up at once, and without any other only after the retention, when no epoch that bears on it can still be closed,
-// and every station that could have it says that it neither has it nor is going to make it.
-// The home's own seals must show that the retention has passed, since stations also lack the frames that are yet to be made.
+// read fetches a piece's readings, and decides whether the result may be written or must be tried again.
+//
+// Writing a piece lets the stations drop its frames, so a block that lacks frames is accepted in only two cases:
+//
+//   - An operator has given the missing seconds up, so nobody waits for their frames. The block is accepted at once.
+//   - For sureLoss seconds every station that could have the frames has said that it neither has them nor will make them, and the
+//     retention has passed, so that no epoch that bears on them can still be closed. The home's own seals must show that the retention
+//     has passed, since stations also lack the frames that a slow home has yet to make.
 func (a *Archiver) read(now node.Now, p *piece) {
 	p.busy, p.readAt = true, now.Mono
 	earlier := a.unreadBefore(p)
@@ -231,7 +244,7 @@ func (a *Archiver) read(now node.Now, p *piece) {
 			a.retry(p)
 		case r.Complete():
 			p.block = r.Block
-		case p.again: // The next search finds it again.
+		case p.again: // An incomplete copy is of no use. The next search finds the piece again.
 			a.drop(p)
 		case r.GivenUp:
 			p.block, p.lostAt = r.Block, a.newest
@@ -250,7 +263,8 @@ func (a *Archiver) retry(p *piece) {
 	p.retryAt = a.newest + min(reading.Second(1)<<min(p.tries, 10), longestRetry)
 }
 
-// unreadBefore returns the earlier pieces of a piece's home that may have a second which was given up without the view showing it.
+// unreadBefore returns the earlier pieces of p's home that have been neither read whole nor accepted with gaps. One of their seconds
+// may have been given up without this merger's view showing it; see mayLackMarks.
 func (a *Archiver) unreadBefore(p *piece) (earlier []*piece) {
 	for _, other := range a.pieces {
 		if other.Home == p.Home && other.To <= p.From && !other.whole && !other.again && other.block == nil {
@@ -260,8 +274,12 @@ func (a *Archiver) unreadBefore(p *piece) (earlier []*piece) {
 	return earlier
 }
 
-// mayLackMarks reports whether a block has unmarked readings from before the end of a piece that has never been read whole.
-// A merger that is cut off from the coordinators knows of no give-up. But it cannot get the unused second, which lies between a reading's own and its second copy.
+// mayLackMarks reports whether a block must not be written yet, because some of its cells may wrongly lack the flag MayRepeat.
+//
+// When seconds are given up, a reading that was saved in them can be resent and saved a second time, and the archive flags the cells
+// that may hold such a copy. A merger that is cut off from the coordinators does not know of the give-up, and sets no flag. But such a
+// merger also cannot read the unused second that lies between the reading's own second and its copy's arrival. So the block is suspect
+// if it has unflagged readings from before the end of an earlier piece that has never been read whole.
 func mayLackMarks(b *past.Block, earlier []*piece) bool {
 	var end reading.Second
 	for _, p := range earlier {
@@ -293,7 +311,8 @@ func (a *Archiver) drop(p *piece) {
 	a.pieces = slices.DeleteFunc(a.pieces, func(other *piece) bool { return other == p })
 }
 
-// wayToStore does not let a block that lacks frames replace a piece. The stations may have dropped them just because another merger had written it.
+// wayToStore returns the function that writes a piece. A block that lacks frames never replaces a stored piece: the stations may have
+// dropped those frames just because another merger had written the piece whole.
 func (a *Archiver) wayToStore(p *piece) func(context.Context, *past.Block) error {
 	switch {
 	case p.lostAt != 0:

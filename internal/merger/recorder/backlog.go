@@ -11,28 +11,32 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A backlog is the bins that are older than the retention and may not be in the store, because the store, the mergers or some
-// stations were away. The stations hold those bins' frames until some recorder of each territory has passed them.
+// A backlog is the bins that are older than the retention and may not be in the store, because the store, the mergers or some stations
+// were away. The stations hold those bins' frames until some recorder of each territory reports that it has passed them.
 //
-// The bins are checked and remade like any others, but in sweeps that take a retention's worth, called a part, at a time. A row whose readings may
-// yet come waits for the next sweep, and only the homes of its query hold their frames for it. Other rows can never be made, such as a lost
-// group's. So the rest of a part is given up once the store has worked for a while, and several tries have added nothing.
+// The bins are checked and remade like any others. A sweep goes through the backlog from its oldest bin, one part at a time, and a
+// part is a retention's worth of bins. A row that cannot be made is of one of two kinds:
+//
+//   - Its readings may yet come, say from a station that is away. The row waits for the next sweep, and only the homes of its query go
+//     on holding their frames.
+//   - It can never be made, say because its group is lost. Such rows would hold frames until the disks were full. So the rest of a
+//     part is given up once the store has worked for a while, and several tries have added no row.
 type backlog struct {
 	from reading.Second // each row that arrived earlier is stored, given up, or waits
 	to   reading.Second // the end of the part that is being worked on
 	more bool           // another part follows
 
-	first   reading.Second // where it began
+	first   reading.Second // where the backlog began; the recorder knows nothing of earlier rows
 	counted uint64         // the backlog covers only the queries up to this key
 
-	// Counted since the part last got a row, or the store last failed.
+	// The seconds that have passed, and the rounds of remakes that have begun, since the part last got a row or the store last failed.
 	seconds, rounds int
 
-	awaitedTo map[uint64]reading.Second // by first key: up to where this sweep has found a query to wait
+	awaitedTo map[uint64]reading.Second // by first key: the second of arrival before which this sweep has found the query's rows to wait
 	end       reading.Second            // of this sweep, once it has found a wait; otherwise 0
-	waits     waits                     // that this sweep has found
-	swept     waits                     // and the last one that was finished
-	sweptTo   reading.Second
+	waits     waits                     // the waits that this sweep has found
+	swept     waits                     // the waits that the last finished sweep found
+	sweptTo   reading.Second            // how far the last finished sweep got
 }
 
 // waits are the rows that a sweep has passed because their readings are out of reach.
@@ -44,7 +48,7 @@ type waits struct {
 
 const (
 	leastBacklogPatience = 60 // seconds; it is a quarter of the retention if that is longer
-	backlogRounds        = 3  // that have begun, so that at least two have tried every row
+	backlogRounds        = 3  // rounds of remakes that must have begun before a part is given up, so that two have tried every row
 )
 
 func (r *Recorder) backlogPatience() int { return max(leastBacklogPatience, r.View.City.RetentionS/4) }
@@ -75,8 +79,9 @@ func (r *Recorder) Counted() uint64 { return r.backlog.counted }
 // Began returns the second of arrival before which Before and Waiting say nothing, or 0.
 func (r *Recorder) Began() reading.Second { return r.backlog.first }
 
-// reopenBacklog goes back to the first bin of the queries that have been admitted since the last call. No job may be running.
-// The coordinators have held the frames from there, since no report has covered those queries.
+// reopenBacklog moves the backlog back to firstBin, the first bin of the queries that have been admitted since the last call, so that
+// their rows are checked too. Their frames are still held, since no report has covered those queries (see Counted). No job may be
+// running.
 func (r *Recorder) reopenBacklog(firstBin reading.Second) {
 	b := &r.backlog
 	if hold := r.View.Cluster.Recorded; hold != 0 && hold < b.first { // The cluster's first hold is from before a stop.
@@ -92,7 +97,9 @@ func (r *Recorder) reopenBacklog(firstBin reading.Second) {
 	b.counted = r.Queries.Counted()
 }
 
-// tickBacklog counts its calls instead of reading the clock, since the seconds leap when a merger has been cut off.
+// tickBacklog is called for each new second. It moves the backlog up to the coordinators' hold, and counts the time for which the
+// store has worked. It counts calls and not seconds: the newest second jumps ahead when a merger has been cut off, and the jump would
+// use up the backlog's patience before anything had been tried.
 func (r *Recorder) tickBacklog() {
 	b, cluster := &r.backlog, &r.View.Cluster
 	if b.from == 0 && cluster.Recorded == 0 {
@@ -109,8 +116,9 @@ func (r *Recorder) tickBacklog() {
 	}
 }
 
-// causeToWait says in a sentence why the rows that a read has left incomplete must not be given up, or is empty.
-// The archive waits for single groups itself, and bins are then made from it. So with that only a cut from all stations counts.
+// causeToWait says in a sentence why the rows that a read has left incomplete must not be given up. It returns "" if the read was
+// complete, or if the missing frames cannot come. While the archive is on, the archiver waits for absent groups, and the rows are
+// later made from the archive. History then waits only if this merger is getting frames from no group at all.
 func (r *Recorder) causeToWait(read source.Result) string {
 	switch {
 	case read.Complete() || r.View.Cluster.Archives(read.From) && r.newest <= r.Delivered()+pending.LiveSeconds:
@@ -123,7 +131,8 @@ func (r *Recorder) causeToWait(read source.Result) string {
 	return ""
 }
 
-// noteAwaited takes in which queries a remake has found to wait.
+// noteAwaited records the queries for which a finished remake lacked frames that may yet come. All homes of such a query must go on
+// holding their frames, since its rows need them all.
 func (b *backlog) noteAwaited(m *remake) {
 	if len(m.awaited) == 0 || m.to <= b.from || m.from >= b.to {
 		return
@@ -146,10 +155,11 @@ func (b *backlog) noteAwaited(m *remake) {
 	}
 }
 
-// moveTo also renews the backlog's patience.
+// moveTo advances the backlog to a second, never back, and restarts the counts that lead to giving a part up.
 func (b *backlog) moveTo(from reading.Second) { b.from, b.seconds, b.rounds = max(b.from, from), 0, 0 }
 
-// listBacklog returns the starts of the bins of its first part, as far as they are over by an end.
+// listBacklog chooses the part to work on, and returns the starts of its bins. It leaves out bins that are not over by end, and skips
+// the bins inside a stop.
 func (r *Recorder) listBacklog(end reading.Second) (bins []reading.Second) {
 	b, times := &r.backlog, r.View.City.Schedule
 	last := min(times.Retained(r.newest), end-r.bin)
@@ -165,8 +175,9 @@ func (r *Recorder) listBacklog(end reading.Second) (bins []reading.Second) {
 	return bins
 }
 
-// passBacklog moves on to the first bin that a check has found missing, and that may still be made in this sweep.
-// It reports whether that is in another part.
+// passBacklog advances the backlog, after a check, to the first bin that lacks a row which may still be made in this sweep. If the
+// part is hopeless it gives up the rest of the part. At the end of a sweep it returns to the first row that waits. It reports whether
+// the backlog has moved to another part, which then needs a check of its own.
 func (r *Recorder) passBacklog(c *check) bool {
 	b := &r.backlog
 	from, awaited := b.firstMissing(c, r.isExcused)
@@ -196,7 +207,8 @@ func (r *Recorder) passBacklog(c *check) bool {
 	return true
 }
 
-// firstMissing returns the backlog's first bin of arrival that lacks a row which does not wait, and the first that lacks one which does. Either may be the check's end.
+// firstMissing returns two bins of arrival of the backlog: the first that lacks a row to be made now, and the first that lacks a row
+// that waits for its readings. Each is the check's end if there is no such bin.
 func (b *backlog) firstMissing(c *check, excused func(*expected, reading.Second) bool) (wanted, awaited reading.Second) {
 	wanted, awaited = c.to, c.to
 	for _, e := range c.lacking {

@@ -14,9 +14,9 @@ import (
 type check struct {
 	from, to  reading.Second
 	arrivals  []reading.Second // the starts of the span's bins whose frames the stations keep
-	wholeFrom reading.Second   // no later bin is left to another part of the backlog
+	wholeFrom reading.Second   // the check covers every bin from here on; earlier ones may be in another part of the backlog
 	city      *city.City
-	queries   []*query.State // in order of key; it reads only what never changes
+	queries   []*query.State // in order of key; the check runs in the background, and reads only their fields that never change
 	departed  []departed
 	succeeded map[uint64]bool // the keys of departed queries that have a later generation
 	lacking   []expected
@@ -72,6 +72,7 @@ func (r *Recorder) listKeptBins(end reading.Second) {
 	r.keptBins = slices.Compact(bins)
 }
 
+// run compares the store with the rows that the queries should have, and fills in lacking and missing. It runs in the background.
 func (c *check) run(ctx context.Context, h *history.History) error {
 	list, length := history.NewChecklist(c.city, c.arrivals), reading.Second(c.city.HistoryBinS)
 	all := make([]expected, 0, len(c.queries)+len(c.departed))

@@ -18,11 +18,12 @@ import (
 type departed struct {
 	*query.State                // only its outline, and not compiled
 	end          reading.Second // of its last bin
-	costly       bool           // the merger had no room for it, or may not have had
+	costly       bool           // the merger had no room for it, or may not have had, so the slow lane remakes its rows
 	bytes        int            // that it takes once it is compiled
 }
 
-// departedOf leaves the compiling to each remake. A long road takes a thousand times its row.
+// departedOf returns a query as a departed one. It drops the compiled form, which for a long road takes a thousand times the memory of
+// the query's definition. Each remake compiles the query again.
 func departedOf(q *query.State, row *view.Query, end reading.Second, costly bool) departed {
 	d := departed{q.Outline(), end, costly, compiledBytes(q)}
 	d.Query, d.Compiled = row, nil
@@ -31,7 +32,8 @@ func departedOf(q *query.State, row *view.Query, end reading.Second, costly bool
 
 func compiledBytes(q *query.State) int { return q.Compiled.Size() + q.Compiled.Cover.IndexSize() }
 
-// Leave takes the finished bins of a query that is about to be dropped, with the newest sealed second.
+// Leave is called for a query that is about to be dropped from the table, with the newest sealed second. It queues the query's
+// finished bins, and keeps the query as departed if some of its bins have not been checked.
 func (r *Recorder) Leave(q *query.State, newest reading.Second) {
 	if r.History == nil || !isRecorded(q) {
 		return
@@ -52,7 +54,8 @@ func (r *Recorder) keepDeparted(d departed) {
 	r.departed[d.Key] = d
 }
 
-// NoteDeleted takes some of the view's deleted queries, before the table hears of their deletions. The table may never have had them.
+// NoteDeleted keeps as departed those of the view's deleted queries that are still owed bins. It must be called before the table hears
+// of the deletions. The table may never have had such a query, as when this merger was down for all of the query's life.
 func (r *Recorder) NoteDeleted(deleted map[string]view.Deleted) {
 	if r.History == nil {
 		return
@@ -76,7 +79,8 @@ func (r *Recorder) NoteDeleted(deleted map[string]view.Deleted) {
 	}
 }
 
-// compileDeleted holds up the checks, which would find nothing missing of these queries.
+// compileDeleted compiles deleted queries in the background, and keeps as departed those that this territory owns. No check starts
+// meanwhile: it would not know these queries, would find none of their rows missing, and would let their frames go.
 func (r *Recorder) compileDeleted(rows []*view.Query, ends []reading.Second) {
 	table, workers, owned := r.Queries, max(1, r.Workers/4), make([]departed, len(rows))
 	r.compiling++
@@ -97,13 +101,15 @@ func (r *Recorder) compileDeleted(rows []*view.Query, ends []reading.Second) {
 	})
 }
 
-// listDeparted puts the newest first, since that stands for the earlier generations of its query.
+// listDeparted returns the departed queries, newest first. Generations of one query share their rows, and a check expects them of the
+// first generation that it meets.
 func (r *Recorder) listDeparted() []departed {
 	return slices.SortedFunc(maps.Values(r.departed), func(a, b departed) int { return cmp.Compare(b.Key, a.Key) })
 }
 
-// spareRemoved expects nothing of a departed query whose history a user has removed.
-// It must follow the look at the bins, since their tombstone is written before they go.
+// spareRemoved expects no rows of a departed query whose history a user has removed, so that they are not made again. It must be
+// called after the store's rows have been listed: a removal writes its tombstone before it deletes rows, so in this order rows that
+// were found gone always have their tombstone seen.
 func spareRemoved(ctx context.Context, h *history.History, departed []expected) error {
 	if len(departed) == 0 {
 		return nil
@@ -118,6 +124,7 @@ func spareRemoved(ctx context.Context, h *history.History, departed []expected) 
 	return err
 }
 
+// binsOfDeleted returns, by first key, the starts of the job's bins whose queries are no longer in the view. purgeRemoved needs them.
 func (r *Recorder) binsOfDeleted(j *job) map[uint64][]reading.Second {
 	starts := map[uint64][]reading.Second{}
 	add := func(id string, firstKey uint64, start reading.Second) {

@@ -20,7 +20,7 @@ type givingUp struct {
 	toNote  *suspensionNote           // nil unless one waits to be written
 	notedTo map[uint64]reading.Second // by first key: the second of arrival before which the store has such a note
 
-	suspended, unreadable wire.GivenUp // since the coordinators' hold
+	suspended, unreadable wire.GivenUp // what has been given up since the coordinators' hold, by cause
 }
 
 // A suspensionNote is the rows of suspended queries that one check has found to be beyond saving.
@@ -34,7 +34,8 @@ func (n *suspensionNote) write(ctx context.Context, h *history.History) error {
 	return h.NoteSuspended(ctx, slices.Sorted(maps.Keys(n.firstKeys)), n.firstBin, n.binEnd)
 }
 
-// GivenUp returns what Before and Waiting have passed without its bins, as far as the coordinators still hold its frames.
+// GivenUp returns the bins that Before and Waiting have passed although the store lacks them. They are reported until the
+// coordinators' hold has passed them too.
 func (r *Recorder) GivenUp() (all []wire.GivenUp) {
 	for _, g := range []*wire.GivenUp{&r.givingUp.suspended, &r.givingUp.unreadable} {
 		if g.To <= r.View.Cluster.Recorded {
@@ -46,7 +47,8 @@ func (r *Recorder) GivenUp() (all []wire.GivenUp) {
 	return all
 }
 
-// isExcused reports whether the backlog may pass a missing row. If the archive has the row's readings, gateways make the row from the archive.
+// isExcused reports whether the backlog may pass a missing row: either the store has a note that the row was given up, or the slow
+// lane cannot keep up and the archive has the row's readings, from which gateways will make it.
 func (r *Recorder) isExcused(e *expected, arrival reading.Second) bool {
 	return arrival < r.givingUp.notedTo[e.firstKey] || r.View.Cluster.Archives(arrival) && r.isOverrun(e.key)
 }
@@ -97,7 +99,7 @@ func (r *Recorder) reviewSuspended(c *check, hopeless bool) {
 	}
 }
 
-// noted takes a note that has been stored.
+// noted records that a note has been stored. Only then may the backlog pass the note's rows.
 func (g *givingUp) noted(n *suspensionNote) {
 	for key := range n.firstKeys {
 		g.notedTo[key] = max(g.notedTo[key], n.To)
@@ -108,7 +110,8 @@ func (g *givingUp) noted(n *suspensionNote) {
 	}
 }
 
-// giveUpUnreadable takes the rows of the backlog's part that no station has the readings for.
+// giveUpUnreadable records as given up the missing rows of the backlog's part, apart from those that wait, are excused, or can be made
+// from the archive.
 func (r *Recorder) giveUpUnreadable(c *check) {
 	for i := range c.lacking {
 		e := &c.lacking[i]

@@ -14,15 +14,15 @@ type lane struct {
 
 	remake     *remake        // nil unless a remake is running
 	remade     []history.Bin  // by the last remake, until they are written
-	remadeOf   []*view.Query  // their queries
-	toRemake   *remake        // the queries of its span that it had no room for, or nil
-	remadeTo   reading.Second // the end of its span
-	remakesEnd reading.Second // of the round of remakes; new rows would otherwise keep it from returning to the old ones
+	remadeOf   []*view.Query  // the queries of those rows
+	toRemake   *remake        // the queries of the current span that have not fitted into a remake yet, or nil
+	remadeTo   reading.Second // the end of the last remake's span
+	remakesEnd reading.Second // where this round of remakes ends; without an end, new rows would keep the lane from returning to old ones
 
 	behind int // by how many seconds its remakes have taken longer than they span
 }
 
-// slowShare is the part of RemakeBytes that the slow lane may take.
+// slowShare limits the slow lane to an eighth of RemakeBytes.
 const slowShare = 8
 
 func (r *Recorder) lanes() [2]*lane { return [...]*lane{&r.usual, &r.slow} }
@@ -40,7 +40,8 @@ func (r *Recorder) find(key uint64) (*query.State, *lane) {
 	return q, &r.usual
 }
 
-// begin takes the span of the next remake, which is empty if no row is wanted.
+// begin gives the lane its next span to remake, which has no queries if no row is wanted. The span's length is credited against
+// behind.
 func (l *lane) begin(m *remake) {
 	l.toRemake = m
 	if len(m.queries) == 0 {
@@ -50,7 +51,7 @@ func (l *lane) begin(m *remake) {
 	}
 }
 
-// tick counts a second.
+// tick adds a second to behind while a remake runs. The cap lets a lane that has become fast again catch up soon.
 func (l *lane) tick(patience int) {
 	if l.remake != nil && l.behind <= 2*patience {
 		l.behind++

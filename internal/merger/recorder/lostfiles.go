@@ -40,8 +40,9 @@ func (a *Archiver) searchForLost(now node.Now) {
 	})
 }
 
-// held returns a function that lists a home's whole pieces whose frames outlast the retention, because they did not age
-// during a stop, or are held for history. It leaves out pieces that may have expired from the archive.
+// held returns a function that lists the seconds of a home whose frames the stations keep beyond the retention, because the frames did
+// not age during a stop, or are held for history. A lost file of those seconds can still be written again. The list has only whole
+// pieces, and none that may have expired from the archive.
 func (a *Archiver) held() func(city.StationID) []past.Extent {
 	cluster, kept, length := a.View.Cluster, a.View.Kept(a.newest), a.length
 	archived := []past.Extent{{From: max(cluster.First, cluster.ArchivedFrom, a.newest-reading.Second(cluster.Archive.Days)*24*past.Hour), To: view.NoHold}}

@@ -1,12 +1,24 @@
-// Package recorder writes one territory's part of the store: its queries' bins, and its readings for the archive (archiver.go).
+// Package recorder writes one territory's part of the history store: its queries' bins, and its readings for the archive
+// (archiver.go).
 //
-// A standing query sums its own panes into bins. Both mergers of a pair do so, but the second waits a little, and writes only
-// what the first has not. The recorder keeps no list of what it has missed or failed to write: after each bin it compares the
-// store with what should be there. That one rule covers restarts, outages of stations, changed queries and a lost store.
-//
-// With late_s a bin is several rows, by the bin in which their readings arrived. Checks and remakes go by that one.
+// A standing query sums its own panes into bins. Both mergers of a pair do so, but the second waits a little, and writes only what the
+// first has not. The recorder keeps no list of what it has missed or failed to write: after each bin it compares the store with what
+// should be there. That one rule covers restarts, outages of stations, changed queries and a lost store.
 //
 // The store is used only in the background, by one job at a time, so no answer waits for it.
+//
+// The package uses these words:
+//
+//   - A row is the part of a query's bin whose readings arrived during one bin's time, which is the row's bin of arrival. With late_s
+//     a bin has several rows. Checks and remakes go by the bin of arrival, because that is how stations keep frames.
+//   - A query's first key is the key that it had when it was created. A change gives it a new key, but its rows stay under the first.
+//   - A check lists the rows that the store lacks (check.go), and a remake makes them from the stations' frames (remakes.go).
+//   - A hold is a second in the view from which stations keep their frames beyond the retention. Recorders report how far they have
+//     got, and the coordinators move the hold on, so a report that runs ahead of the store loses history for good.
+//   - The backlog is the bins that are older than the retention and not yet known to be stored (backlog.go).
+//   - A row is given up when the recorder lets the hold pass it although the store lacks it (givingup.go).
+//   - A departed query has left the merger's table, but may still be owed its last rows (departed.go).
+//   - A stop is a time during which the whole cluster was down.
 package recorder
 
 import (
@@ -55,7 +67,8 @@ type Config struct {
 	RemakeBytes int         // the most that one remake may take: two thirds for its rows and queries, and a third for the frames that it reads
 }
 
-// roundsPerBin is how often each query is asked during a bin, at least. Very many bins are thus written over that part of the next.
+// roundsPerBin is the least number of times that each query is asked for its finished bins during one bin's time. With very many
+// queries, writing one bin of each is thus spread over the first third of the next bin.
 const roundsPerBin = 3
 
 // queriesPerWorker is how many queries are worth a goroutine, since some of them add up their panes in each second.
@@ -69,22 +82,22 @@ type Recorder struct {
 
 	// The queries are asked for their bins in turn.
 	rota        query.Rota
-	roundOf     reading.Second // the end of the bin for which it last began afresh
+	roundOf     reading.Second // the end of the bin for which the rota last began afresh
 	roundLength reading.Second // how long after that end the round was still going on
 	roundOver   bool
 
 	departed map[uint64]departed // by key
 	lastBins []query.Bin         // of the queries that have left since the last tick
 
-	compiling    int            // jobs, for deleted queries that the table did not have
+	compiling    int            // how many background jobs are compiling deleted queries that the table did not have
 	firstDeleted reading.Second // the first bin of the deleted queries that no check has covered, or LastSecond
 
 	usual, slow lane
-	failedHomes map[city.StationID]bool
+	failedHomes map[city.StationID]bool // the homes of which a remake's read was incomplete, since the last check that found nothing missing
 
 	queue   []batch // oldest first
 	running bool
-	began   reading.Second // the last job
+	began   reading.Second // when the last job began
 	failure error          // of the last job
 
 	keptBins  []reading.Second // the starts of the bins that the stations kept at the last check
@@ -106,7 +119,7 @@ type batch struct {
 	bins   []query.Bin
 	bytes  int
 
-	rounded bool // each part of a bin has one pane, as small as its bound allows
+	rounded bool // each part of a bin has been summed into one pane, as small as its bound allows
 }
 
 // New returns a recorder that has yet to look at the store.
@@ -136,7 +149,8 @@ func (r *Recorder) Tick(newest reading.Second) {
 	}
 }
 
-// enqueue drops the bins if the queue is full. They are the newest, which the stations will have longest.
+// enqueue adds finished bins to the queue for the store. If the queue is full it drops them, and a later check has them remade. The
+// newest bins are the ones to drop, because the stations will keep their frames longest.
 func (r *Recorder) enqueue(bins []query.Bin) {
 	bins, r.lastBins = append(bins, r.lastBins...), nil
 	if len(bins) > 0 && r.HasRoom() {
@@ -188,6 +202,8 @@ type job struct {
 	err      error
 }
 
+// startJob starts a job if there is anything to write or check. The second merger of a pair leaves each batch in the queue for
+// partnerLead seconds, so that it usually finds the rows written already.
 func (r *Recorder) startJob() {
 	mergers := r.View.Layouts[r.Layout].Territories[r.Territory].Mergers
 	due := r.newest - reading.Second(partnerLead*max(0, slices.Index(mergers, r.Name)))
@@ -213,7 +229,8 @@ func (r *Recorder) newJob(batches []batch) *job {
 	return j
 }
 
-// Retire lets go of the recorder's engine, which has stopped.
+// Retire is called when the recorder's engine has stopped. It drops the queries and ends checks and remakes. Bins that are already
+// made stay queued for Drain.
 func (r *Recorder) Retire() {
 	r.enqueue(nil)
 	r.Queries, r.departed = nil, nil
@@ -223,8 +240,8 @@ func (r *Recorder) Retire() {
 	r.retired, r.missing = true, 0
 }
 
-// Drain takes the place of Tick for a retired recorder, until it reports that no bins wait.
-// The stations may no longer have their seconds, so no other recorder could make them again.
+// Drain takes the place of Tick for a retired recorder. It goes on writing the queued bins, and reports whether none is left. They
+// must not be dropped: the stations may no longer have their frames, so no other recorder could make them again.
 func (r *Recorder) Drain(now node.Now) (empty bool) {
 	empty = len(r.queue)+len(r.usual.remade)+len(r.slow.remade) == 0
 	if !r.running && !empty && now.Mono >= r.retryAt {
@@ -256,7 +273,8 @@ func (j *job) run(h *history.History, c *city.City) {
 	}
 }
 
-// round returns a rounded copy, since the recorder may look at the batch meanwhile.
+// round returns a copy of the batch that takes less memory, for a batch that must wait for a failing store. It does not change the
+// original, which the recorder may be looking at meanwhile.
 func (b batch) round() batch {
 	if !b.rounded {
 		bins := slices.Clone(b.bins)
@@ -273,6 +291,7 @@ func (b batch) round() batch {
 	return b
 }
 
+// finishJob takes a job's outcome. After a failure everything stays queued, and the next job tries it again.
 func (r *Recorder) finishJob(j *job) {
 	if j.err != nil && r.failure == nil {
 		r.Log.Error("cannot write history; bins are kept in memory, or made again later", "error", j.err)

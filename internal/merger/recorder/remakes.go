@@ -32,7 +32,8 @@ type remake struct {
 	queries  []*query.State
 	wanted   [][]history.Row // for each query
 
-	// What the span's pieces have found missing, so that only the first waits for a silent group. They have no readings.
+	// gaps are the extents that earlier remakes of the same span could not read whole, as blocks without readings. A span is remade in
+	// several pieces if its queries do not fit into memory together, and only the first piece should wait for a silent group.
 	gaps map[past.Extent]*past.Block
 	// The homes whose gaps may yet be filled, with the cause.
 	awaited map[city.StationID]string
@@ -44,9 +45,9 @@ type remake struct {
 	book    *orders.Book
 	touched map[city.StationID][]touch
 
-	left    []past.Extent   // to be read
-	reading int             // extents
-	read    []source.Result // and not yet summed
+	left    []past.Extent   // the extents that are yet to be read
+	reading int             // how many extents are being read
+	read    []source.Result // what has been read and not yet summed
 	summing bool
 }
 
@@ -85,11 +86,12 @@ func (r *Recorder) remakeMissing(c *check) {
 	}
 }
 
-// wantedRows yields those of a check's missing rows that a lane is to make now.
+// wantedRows yields those of a check's missing rows that a lane is to make now. It skips rows that are queued for the store.
 //
-// While a query's live seconds are incomplete, its old ones probably are too, so it is put off. But those seconds may just be late,
-// for longer than the stations retain them. So that ends after a quarter of the retention.
-// A suspended query is put off likewise, since it may soon be resumed. It is left to the archive, if that has the time.
+// While a query's live seconds are incomplete, its old ones probably are too, so its rows are put off. But the live seconds may merely
+// be late, and stay so until the stations drop the old frames. So a row is put off for at most a quarter of the retention. A suspended
+// query's rows are put off for as long, since the query may soon be resumed. If the archive has their readings, they are left to be
+// made from the archive.
 func (r *Recorder) wantedRows(l *lane, c *check) iter.Seq2[*query.State, history.Row] {
 	type binKey struct {
 		firstKey uint64
@@ -122,7 +124,8 @@ func (r *Recorder) wantedRows(l *lane, c *check) iter.Seq2[*query.State, history
 	}
 }
 
-// remakeNextPiece starts a remake for as many of the waiting queries as there is room for, if each row has all the speeds that it can.
+// remakeNextPiece starts a remake for as many of the lane's waiting queries as fit into RemakeBytes. It assumes that each row will be
+// as large as its query's epsilon allows.
 func (r *Recorder) remakeNextPiece(l *lane) {
 	rest := l.toRemake
 	if rest == nil {
@@ -233,6 +236,8 @@ func (m *remake) prepare(c *city.City, everywhere *coverage.Territory) {
 	}
 }
 
+// advanceRemake starts further reads, and sums the finished ones in the background. It is called again as each of those ends. After
+// the last it leaves the rows in the lane, for the next job to write.
 func (r *Recorder) advanceRemake(now node.Now, m *remake) {
 	if m.summing || r.retired {
 		return
@@ -286,7 +291,7 @@ func (r *Recorder) advanceRemake(now node.Now, m *remake) {
 	})
 }
 
-// needs reports whether any row that depends on a home may yet be complete.
+// needs reports whether a home is worth reading: some wanted row that depends on it has lacked nothing so far.
 func (m *remake) needs(home city.StationID) bool {
 	return slices.ContainsFunc(m.touched[home], func(t touch) bool {
 		return slices.ContainsFunc(m.wanted[t.query], func(row history.Row) bool {

@@ -21,7 +21,8 @@ type newRow struct {
 	part *query.BinPart
 }
 
-// write writes the rows that the store lacks. A file is read and compacted by the time that its bins span, so each hour's rows go to their own.
+// write writes the job's rows that the store lacks, after their queries' definitions. Files are read and compacted by the time that
+// their bins span, so the rows of different hours go to different files.
 func (j *job) write(ctx context.Context, h *history.History, c *city.City) error {
 	byHour, queries, err := j.unwritten(ctx, h, c)
 	if err != nil {

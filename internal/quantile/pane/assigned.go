@@ -8,14 +8,15 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// An Assignment says in which query's place a reading lies, as the match to a road does.
+// An Assignment says which query a reading counts for, where that is decided by matching the reading to a road and not by an area.
 type Assignment struct {
 	Query     int32 // its index in the survey, or negative for none
 	CloseCall bool
 }
 
-// AddAssigned is Add for queries whose areas only say which cells they depend on. Assign appends an assignment for each of some readings.
-// The queries must not filter by heading, and the block must have no Columns.
+// AddAssigned counts a block as Add does, but the caller says which query each reading counts for: assign must append one Assignment
+// for each reading of the share that it is given. The queries' areas then only say which cells they depend on. The queries must not
+// filter by heading, and the block must have no Columns.
 func (t *Tally[B]) AddAssigned(b *past.Block, assign func([]Assignment, *frame.Share) []Assignment) {
 	home := t.survey.homes[b.Home]
 	if home == nil {
@@ -42,7 +43,7 @@ func (t *Tally[B]) AddAssigned(b *past.Block, assign func([]Assignment, *frame.S
 	t.empty(s)
 }
 
-// keepAssigned judges one reading of the sieve's columns.
+// keepAssigned adds reading i of the sieve's columns to its query's bin, if it passes the query's filter.
 func (t *Tally[B]) keepAssigned(s *sieve, a Assignment, bin int32, i int) {
 	f, speed, attributes := &t.survey.queries[a.Query].Filter, s.columns.Speeds[i], s.columns.AttributesAt(i)
 	verdict := f.Judge(attributes.Class(), s.columns.TagAt(i))

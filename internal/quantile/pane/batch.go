@@ -10,9 +10,12 @@ import (
 	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
-// A Tiling is the numbers of a grid's tiles. It is immutable.
+// This file gathers delayed readings from many small shares into one set of columns, in order of tile, so that any query can take its
+// tiles and border cells as plain ranges. The order comes from a counting sort: reset, count, makeRoom, and then place.
+
+// A Tiling maps a grid's cells to the depth-first numbers of its tiles (see tile). It is immutable.
 type Tiling struct {
-	leaves []uint32 // by cell: the number of its tile
+	leaves []uint32 // by cell: the number of the tile that is that cell alone
 	ends   []uint32 // by tile: the first number after the tiles within it
 }
 
@@ -48,19 +51,22 @@ type batch struct {
 	firstTile   uint32
 	starts      []uint32 // for each tile from firstTile to the last that has readings, where they start; and then their number
 
-	places     []place              // a buffer
+	places []place // a buffer for load
+	// The memory of the columns Attributes and Tags. It is kept here for reuse, since those columns are nil when no reading has any.
 	attributes []reading.Attributes // the memory of that column, which is empty if no reading has any
-	tags       []reading.Tag        // likewise
+	tags       []reading.Tag
 }
 
-// reset prepares to count the readings of a range of tiles in starts[2:].
+// reset begins a counting sort over a range of tiles. The caller then adds each tile's number of readings to starts[tile-firstTile+2],
+// and calls makeRoom.
 func (b *batch) reset(t *Tiling, firstTile, lastTile uint32) {
 	b.Tiling, b.firstTile = t, min(firstTile, lastTile)
 	b.starts = extended(b.starts[:0], int(lastTile-b.firstTile)+3)
 	clear(b.starts)
 }
 
-// makeRoom follows the counting. Each tile's readings must then be placed from starts[1:] on, moving that along.
+// makeRoom turns the counts into offsets by a prefix sum, and sizes the columns. The caller then puts each reading at
+// next[tile-firstTile], and increments that. Since next is starts[1:], this leaves each tile's start in starts[tile-firstTile].
 func (b *batch) makeRoom(hasAttributes, hasTags bool) (next []uint32) {
 	total := uint32(0)
 	for i, n := range b.starts {
@@ -81,7 +87,8 @@ func (b *batch) makeRoom(hasAttributes, hasTags bool) (next []uint32) {
 	return b.starts[1:]
 }
 
-// load takes the readings of some shares whose ages, counted from the newest second of arrival, lie in a range.
+// load fills the batch with those delayed readings whose ages are from youngest through oldest. The shares may have arrived in
+// different seconds, so ages are counted anew, from the newest of those.
 func (b *batch) load(t *Tiling, delayed []Delayed, youngest, oldest reading.Second, workers int) {
 	firstTile, lastTile, hasAttributes, hasTags := uint32(math.MaxUint32), uint32(0), false, false
 	b.last = 0
@@ -124,16 +131,16 @@ func (b *batch) load(t *Tiling, delayed []Delayed, youngest, oldest reading.Seco
 	clear(b.places)
 }
 
-// An ageRange is from least to least+span.
+// An ageRange is the ages from least through least+span. If all is set it has every age, and no reading need be tested.
 type ageRange struct {
 	least, span uint32
 	all         bool
 }
 
-// A place is where a batch has some of the readings of a share.
+// A place says where in a batch the chosen readings of one share go.
 type place struct {
 	share           *frame.Share
-	older           uint32 // than the newest second of arrival
+	older           uint32 // by how many seconds the share arrived before the newest one; it is added to the share's ages
 	first, readings uint32
 }
 

@@ -15,7 +15,8 @@ type Binning[B comparable] struct {
 	SameUntil func(arrival reading.Second) reading.Second
 }
 
-// A binFinder numbers bins, and remembers for one hour of arrival which second is in which. Asking for each reading would take longer than counting it.
+// A binFinder gives a Tally's bins small numbers, and caches for one hour of arrival which second belongs to which bin. Calling
+// Binning.Of for each reading would take longer than counting the reading.
 type binFinder[B comparable] struct {
 	Binning[B]
 	bins   []B
@@ -88,8 +89,9 @@ func (t *hourTables) spanAt(arrival uint16) arrivalSpan {
 	return *t.spans[arrival]
 }
 
-// knownRun returns how many of the first of some readings are already known to be in a bin. They must have arrived from one second
-// of the hour up to another, and the delayed ones in a span. It is binAt for many readings, without any call.
+// knownRun returns how many readings at the start of the columns the cache already shows to be in a bin. It stops at a reading that
+// did not arrive in the seconds of the hour [from, to), and at a delayed one that did not arrive within s. It does the work of binAt
+// for a run of readings, without a call for each.
 func (t *hourTables) knownRun(bin int32, arrivals, ages []uint16, from, to uint16, s arrivalSpan) int {
 	punctual, ages := t.punctual[from:to], ages[:len(arrivals)]
 	for i, arrival := range arrivals {

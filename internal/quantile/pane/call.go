@@ -69,8 +69,8 @@ func (c *call) chooseTiles(subjects []subject) {
 	}
 }
 
-// makeFiltered makes the panes of subjects that have the same filter on attributes, from
-// tiles of their own. The time for the tiles is divided among the subjects.
+// makeFiltered makes the panes of subjects that have the same filter on attributes, from a layer of their own. The time for the layer
+// is divided among the subjects. If all are new and the call's slack is used up, they are given up before the layer is built.
 func (c *call) makeFiltered(subjects []subject) {
 	isNew := !slices.ContainsFunc(subjects, func(s subject) bool { return !s[0].isNew() })
 	if isNew && c.slack.Load() < 0 {
@@ -182,6 +182,8 @@ func giveUp(tasks []*Task) {
 	}
 }
 
+// collectInner adds the readings of a query's tiles to a collector: the tiles' merged lists if the layer has the query's filter, and
+// otherwise each share in them.
 func (c *call) collectInner(g *Collector, q *Query) {
 	shared, histograms := q.Filter.OfAttributes() == c.filter && !c.untiled, q.usesHistograms()
 	for _, number := range q.tiles {
@@ -209,6 +211,7 @@ func (c *call) collectInner(g *Collector, q *Query) {
 
 func (c *call) readsSectors(q *Query) bool { return len(c.sectored.shares) > 0 && q.readsSectors() }
 
+// collectBorder adds the readings of a query's border cells to a collector, each cell with its clip.
 func (c *call) collectBorder(g *Collector, q *Query) {
 	bySector := c.readsSectors(q)
 	if bySector {

@@ -7,11 +7,13 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A pane of few readings also has their moments by cohort. Tiles and selections keep only speeds, so that takes a second
-// reading of the shares, unless they are sectored. It is left out where there are so many readings that no one vehicle can matter.
+// A pane of few readings also carries the count, sum and sum of squares of the speeds in each cohort of vehicles. From those an answer
+// can tell that one vehicle may account for most of it. Tiles and selections keep only speeds, so finding the cohorts takes a second
+// pass over the shares, unless they are sectored (sectors.go). The pass is left out where there are so many readings that no one
+// vehicle can matter.
 
-// MostCohortedPerSecond is how many readings a pane may have for each of its seconds, and still get cohorts.
-// In any other, a vehicle that reports 100 times a second is under a fifth of the readings, which is too little to make a jam.
+// MostCohortedPerSecond is how many readings a pane may have for each of its seconds, and still get cohorts. In a fuller pane, a
+// vehicle that reports 100 times a second is under a fifth of the readings, which is too little to make a jam.
 const MostCohortedPerSecond = 512
 
 func needsCohorts(p sketch.Pane, seconds int) bool {
@@ -25,7 +27,8 @@ type cohortCounter struct {
 	cohorts   reading.Cohorts
 }
 
-// add is Selection.AddMatching, for readings in any order. It goes by the filter's least speed too.
+// add counts the cohorts of those of a share's readings [first, end) that lie in a clip and pass a filter, its least speed included.
+// The readings may be in any order.
 func (c *cohortCounter) add(clip area.Clip, s *frame.Share, first, end int, f *reading.Filter, course *area.Course, bend *area.Bend) {
 	for ; first < end && len(s.Attributes) > 0; first += len(area.Ordinals) {
 		n := min(end-first, len(area.Ordinals))
@@ -55,7 +58,7 @@ func (c *cohortCounter) addWhole(s *frame.Share, first, end int, f *reading.Filt
 	}
 }
 
-// finish gives a pane the prefix of all that the collector has counted besides its readings.
+// finish adds to a pane the collector's counts of unjudged readings and, if asked, its cohorts. A pane keeps those in its prefix.
 func (c *Collector) finish(p sketch.Pane, withCohorts bool) sketch.Pane {
 	if !withCohorts {
 		return p.With(c.unjudged.take(), nil)

@@ -101,7 +101,8 @@ func (c *Collector) Pane(epsilon float64, weight reading.Weight, seconds int) sk
 	return c.finishAdded(c.round(epsilon, weight), seconds)
 }
 
-// quickPane is Pane without a prefix, and lists few readings. Such a pane is quicker to make and to use, and may be larger.
+// quickPane is Pane without the counts of unjudged readings and cohorts. If there are few readings it lists them all and does not
+// round them. Such a pane is quicker to make and to use, and may be larger.
 func (c *Collector) quickPane(epsilon float64, weight reading.Weight) sketch.Pane {
 	c.selectReadings()
 	return c.builder.ListOrRound(epsilon, weight)

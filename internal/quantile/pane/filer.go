@@ -13,18 +13,22 @@ import (
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
-// Delayed readings leave a window by their own seconds, and not together. So a query gets a pane for each second or step that they are of.
+// A delayed reading must leave a sliding window when its own second does, and not with the others that arrived with it. So the delayed
+// readings of one call give a query several panes: one for each step that their own seconds lie in, and for seconds that no window
+// needs any more, one for each bin. This file picks a query's readings from a batch, sorts them into those panes by a counting sort,
+// and encodes the panes as a sketch.Aged.
 
-// SettleAge is the greatest age of a young reading. A second's young readings are made into one pane once they have all arrived.
+// SettleAge is the greatest age of a young reading. So this many seconds after a second, all its young readings have arrived, and can
+// be made into one pane.
 const SettleAge reading.Second = 120
 
 // A Filing says into which panes a query's delayed readings go. Each pane is named by the first second of its step or bin.
 type Filing struct {
-	Base     reading.Second // a pane's age is by how much its name is before this second, which lies in the step of the arrivals
+	Base     reading.Second // a second in the step of the arrivals; a pane's age is Base less the pane's first second
 	Step     reading.Second
 	Windowed reading.Second // the readings of the seconds from this one on, which begins a step, are filed by step
 	Bin      reading.Second // the length of the bins by which the earlier ones are filed; 0 to leave those out
-	Dense    bool           // the query's seconds have lately had too many readings for cohorts, as long as as many go on arriving
+	Dense    bool           // the query's seconds have lately had too many readings for cohorts, so steps get none while many go on arriving
 	OnlyOld  bool           // the young readings are left out; all must have arrived in one second
 }
 
@@ -33,7 +37,7 @@ func ByBin(base, length reading.Second) Filing {
 	return Filing{Base: base, Step: 1, Windowed: base + 1, Bin: length}
 }
 
-// ages returns the range of those that it takes of a second of arrival. It may be empty.
+// ages returns the range of ages that the filing takes of the readings that arrived in a second. The range may be empty.
 func (f *Filing) ages(arrival reading.Second) (youngest, oldest reading.Second) {
 	youngest, oldest = 1, anyAge
 	if f.OnlyOld {
@@ -45,7 +49,8 @@ func (f *Filing) ages(arrival reading.Second) (youngest, oldest reading.Second) 
 	return youngest, oldest
 }
 
-// filedShare is the part of a query's bound that such a pane may spend. The rest is for rounding the sum of a second's.
+// filedShare is the part of a query's bound that a pane of delayed readings may spend. The rest is left for rounding again when the
+// panes of one second are summed.
 const filedShare = 0.5
 
 // A filer files the readings of a batch for one query at a time.
@@ -61,16 +66,16 @@ type filer struct {
 	encoded sketch.Aged
 }
 
-// A filedReading is in the slot of its pane.
+// A filedReading is a reading with the index of the pane that it goes into.
 type filedReading struct {
 	slot       uint16
 	speed      reading.Speed
 	attributes reading.Attributes
 }
 
-// A slot is what is known of one pane. It is zero between two queries.
+// A slot has the counts for one of the panes that a filer is making. It is zero between two queries.
 type slot struct {
-	count               uint32 // which becomes where its readings end
+	count               uint32 // of its readings; the counting sort turns it into where they end
 	headless, classless uint32
 }
 
@@ -82,7 +87,7 @@ var (
 // A picker is a Selection that tells which readings of a batch it takes.
 type picker struct {
 	area.Selection
-	firsts []int // of each list
+	firsts []int // where in the batch each list that was added begins
 }
 
 // next notes that a list of the batch is about to be added, and returns it with ordinals in place of speeds.
@@ -103,7 +108,8 @@ func (p *picker) each(take func(before int, ordinals []reading.Speed)) {
 	p.firsts = p.firsts[:0]
 }
 
-// add is like Collector.addCounting.
+// add gives the pickers the readings [first, end) of a batch: judged takes those that count for the query, and headless and classless
+// those that it leaves out only for lack of a heading, or of a class or tag.
 func (f *filer) add(b *batch, q *Query, first, end int, clip area.Clip, bend *area.Bend) {
 	var list frame.Share
 	for ; first < end; first += len(area.Ordinals) {
@@ -154,7 +160,8 @@ func (s *slotting) of(age uint32) uint32 {
 	return (age + s.inStep) / s.step
 }
 
-// pick appends those that are filed of some readings of a batch, which are given by their ordinals after an index.
+// pick appends to a list some readings of a batch, each with its slot, leaving out those that are too slow or outside the filing's
+// ages. The readings are at before plus each ordinal.
 func (s *slotting) pick(list []filedReading, b *batch, before int, ordinals []reading.Speed, least reading.Speed) []filedReading {
 	if s.youngest > s.oldest {
 		return list
@@ -231,8 +238,8 @@ func (f *filer) file(b *batch, q *Query, filing *Filing, box *timebox.Box) sketc
 	return f.encode(q, f.slots[:used], &s, b.last-filing.Base, filing.Dense && (filing.OnlyOld || len(f.picked) > MostCohortedPerSecond))
 }
 
-// encode makes the panes of what was picked, and empties the slots. The panes' ages count
-// from the second that is before seconds earlier than the last arrival.
+// encode sorts the picked readings by slot, makes a pane of each slot, and empties the slots. before is by how much the filing's Base
+// precedes the last arrival, since the panes' ages count from Base. If dense, the panes of steps get no cohorts.
 func (f *filer) encode(q *Query, slots []slot, s *slotting, before reading.Second, dense bool) sketch.Aged {
 	for _, r := range f.picked {
 		slots[r.slot].count++

@@ -13,10 +13,10 @@ import (
 // that is gone, such a query is given up, and large new ones are not begun. So a call takes at most about twice as long as the last, plus its slack.
 type Limits struct {
 	Clocks timebox.Clocks
-	Each   time.Duration // that no query may exceed
+	Each   time.Duration // the most that any one query may take
 	Slack  time.Duration // for each goroutine
-	Bytes  int           // of a call's large panes; 0 for no limit
-	Urgent bool          // answers wait for each call, so no index is built in one
+	Bytes  int           // the most that a call's large panes may take together; 0 for no limit
+	Urgent bool          // answers wait for each call, so no query may stop to build an index of its area
 }
 
 const (
@@ -48,7 +48,8 @@ func (a *allowance) open(l Limits, workers int) {
 	a.slack.Store(int64(l.Slack) * int64(workers))
 }
 
-// begin starts the time of one query, or reports false if that should not be begun. Clipping can be stopped at any time, but the reading of tiles cannot.
+// begin starts the time box of one query, and reports whether the query may run. A new query with tiles may not once the slack is
+// gone: the box can stop clipping at any time, but not the reading of tiles.
 func (a *allowance) begin(w *worker, t *Task) bool {
 	slack := time.Duration(a.slack.Load())
 	if slack < 0 && t.isNew() && t.hasTiles {

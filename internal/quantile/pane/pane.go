@@ -17,4 +17,19 @@
 //
 // Panes of disjoint shares add up to a sketch of them all, within the same bound. It does not
 // matter, then, whether a second's shares come in one call or in many.
+//
+// The package uses these words:
+//
+//   - A leaf is a tile of one cell. Tiles are numbered depth first, so everything within a tile has consecutive numbers.
+//   - An inner cell is wholly in a query's area, and a border cell partly.
+//   - A course is a line that a query's direction follows, so that the headings that count differ from cell to cell. A bend is its
+//     part in one cell.
+//   - A sector is one of the equal ranges into which headings are divided.
+//   - A layer is the pyramid while it is filled for one filter on attributes, which are a reading's heading, class and cohort.
+//   - A reading is stopped if its speed is 0, and otherwise moving.
+//   - A delayed reading is young if it arrived at most SettleAge seconds after its own second, and otherwise old.
+//   - To file delayed readings is to make a pane of them for each step or bin that their own seconds lie in (filer.go).
+//   - A task is given up when it exceeds a Builder's Limits. Its query then gets no pane from that call.
+//   - Ordinals are the numbers 1, 2, 3 and so on. An area.Selection returns only the speeds of the readings that it takes, so code
+//     that needs other fields passes ordinals in place of speeds, and gets back the readings' indexes plus one.
 package pane

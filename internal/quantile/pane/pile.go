@@ -11,8 +11,9 @@ import (
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
-// A Pile is readings that queries count exactly. Exact counts need no order of speed, so a tile is a range of readings,
-// with a tally if it is long and many queries read it. Once it is loaded, any number of Counters may read it.
+// A Pile is delayed readings, in order of tile, that queries count exactly. Exact counts need no order of speed, so a tile is just a
+// range of readings. If many queries read the pile, Tally gives each long tile a tally, which is its count for each speed. Once a pile
+// is loaded, any number of Counters may read it.
 type Pile struct {
 	batch
 	fastest reading.Speed
@@ -152,7 +153,8 @@ func (p *Pile) Tally(workers int) {
 	})
 }
 
-// copyMoving needs room for one more, and returns how many it has copied.
+// copyMoving copies the speeds that are not 0, and returns how many. It writes every speed and advances only past those, to avoid a
+// branch, so to needs room for one more.
 func copyMoving(to, from []reading.Speed) (n uint32) {
 	for _, speed := range from {
 		to[n] = speed

@@ -24,7 +24,7 @@ type pyramid struct {
 	tiles      []sketch.Run        // by tile; set only for tiles that are used
 	histograms []*sketch.Histogram // by tile; set only where the histogram is used, and worth counting
 	tileShares []interval          // by tile: its shares
-	mostAlone  int                 // readings that one goroutine puts in tiles
+	mostAlone  int                 // a tile with more readings than this has its two halves built in parallel
 
 	// The shares that have readings, in order of tile, so that any tile's shares are consecutive.
 	keys    []uint64 // tile<<32 | the share's index in the input
@@ -179,7 +179,8 @@ func (p *pyramid) build(b subtree, depth int, used bool) contents {
 	return c
 }
 
-// buildHalves builds crowded ones side by side, since all the queries wait for the tile in the middle of the city.
+// buildHalves builds the two halves of a tile. It builds crowded halves in parallel, since every query would otherwise wait for the
+// one goroutine that has the middle of the city.
 func (p *pyramid) buildHalves(first, second subtree, depth int, used bool) (one, other contents) {
 	if p.starts[second.last]-p.starts[first.first] <= p.mostAlone {
 		return p.build(first, depth, used), p.build(second, depth, used)
@@ -189,6 +190,8 @@ func (p *pyramid) buildHalves(first, second subtree, depth int, used bool) (one,
 	return built[0], built[1]
 }
 
+// joinShares merges the shares [first, last) of one cell, pairwise as in a merge sort, keeping the readings that pass the layer's
+// filter.
 func (p *pyramid) joinShares(first, last, depth int) contents {
 	if last-first == 1 {
 		speeds := p.shares[first].Speeds

@@ -110,7 +110,7 @@ type sectorList struct {
 	attributes []reading.Attributes
 }
 
-// add is Selection.AddMatching.
+// add adds an interval of a sectored share, of which take will return the readings that lie in the clip and match the query.
 func (r *sectorReader) add(clip area.Clip, s *sectoredShare, in interval, q *Query, bend *area.Bend) {
 	for first := int(in.first); first < int(in.last); first += len(area.Ordinals) {
 		end := min(int(in.last), first+len(area.Ordinals))

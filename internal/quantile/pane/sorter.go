@@ -48,7 +48,8 @@ func rowsOf(s *frame.Share, from, to int) frame.Share {
 	return rows
 }
 
-// withTag returns a column in which a reading has a tag. The column stays empty until one needs it, and then has a length.
+// withTag sets the tag of the reading at an index, and returns the column. A column of tags stays empty until some reading has a tag,
+// and is then extended to length.
 func withTag(column []reading.Tag, length, at int, tag reading.Tag) []reading.Tag {
 	if tag != reading.NoTag {
 		column = append(column, make([]reading.Tag, max(0, length-len(column)))...)
@@ -59,7 +60,8 @@ func withTag(column []reading.Tag, length, at int, tag reading.Tag) []reading.Ta
 
 func extended[T any](list []T, by int) []T { return slices.Grow(list, by)[:len(list)+by] }
 
-// makeShares makes shares of the rows, whose bins are numbered below a bound.
+// makeShares appends to each bin a share of the rows that are in that bin, in order of speed. The rows are of one cell and tag, and
+// their bins' numbers are below bins.
 func (s *sorter) makeShares(cell grid.Cell, tag reading.Tag, bins int) {
 	s.sortBySpeed()
 	c, n := &s.columns, len(s.rows)

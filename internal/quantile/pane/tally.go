@@ -73,7 +73,7 @@ func (s *Survey) QueriesOf(home city.StationID) []int { return s.homes[home].que
 // Cells returns, in order, the cells of one home that the queries need. The caller must not change them.
 func (s *Survey) Cells(home city.StationID) []grid.Cell { return s.homes[home].cells }
 
-// Bounds hold all the readings that they need of those cells.
+// Bounds returns a box and sectors of heading that hold all the readings that the queries need of one home's cells.
 func (s *Survey) Bounds(home city.StationID) past.Bounds { return s.homes[home].bounds }
 
 // Share returns the part of a query's area that lies in the cells of one of the homes.
@@ -84,8 +84,8 @@ func (s *Survey) Share(query int, home city.StationID) float64 {
 	return 0
 }
 
-// A Sum is what one query has in one bin. Its unit of time and place is one second of the whole area.
-// The zero Sum is complete, and has no readings.
+// A Sum is what one query has in one bin: its readings, as panes, and what is known about readings that it may lack. Amounts such as
+// Missing are in seconds of the whole area, so half the area for four seconds is 2. The zero Sum is complete, and has no readings.
 type Sum struct {
 	Panes []sketch.Pane
 	Facts observation.Facts
@@ -124,10 +124,11 @@ func (s *Sum) Add(other Sum) {
 	}
 }
 
-// A Tally sums blocks into the bins of a survey's queries. Its caller says what a bin is, and names each by a B.
-// All that is counted after the event is counted this way: questions about a period, lost bins, backfills and imports.
+// A Tally sums blocks of past readings into the bins of a survey's queries. Its caller says what a bin is, and names each by a B.
+// Everything that is counted after the event is counted this way: questions about a period, lost bins, backfills and imports.
 //
-// It must be given each second of arrival of each home once, if only as a block that is out of reach. It is not safe for concurrent use.
+// It must be given each second of arrival of each home exactly once. Seconds that could not be read must be given as a block with a
+// note that says so, or the sums would pass for complete. It is not safe for concurrent use.
 type Tally[B comparable] struct {
 	survey *Survey
 	binFinder[B]
@@ -210,7 +211,9 @@ func (t *Tally[B]) Merge(other *Tally[B]) {
 	}
 }
 
-// addNote goes through the own seconds of the readings that a note is about, a run of one bin at a time.
+// addNote adds a block's note, such as that some readings are missing, to the bins that it concerns. A note is about seconds of
+// arrival and a range of ages, while bins go by the readings' own seconds. So it walks through those seconds, and adds the note once
+// for each run of them that lies in one bin.
 func (t *Tally[B]) addNote(b *past.Block, home *surveyedHome, n *past.Note) {
 	if n.Kind == past.Lent {
 		return

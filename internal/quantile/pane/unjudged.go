@@ -77,7 +77,8 @@ type unjudgedCounter struct {
 	counted             reading.Unjudged
 }
 
-// add is Selection.AddMatching for readings that may have some omissions, all of which the query needs.
+// add counts those of a share's readings [first, end) that lie in a clip, and that the filter leaves out only because they do not
+// state a field. o is the fields that the query needs and that some of the readings may omit.
 func (c *unjudgedCounter) add(o omissions, clip area.Clip, s *frame.Share, first, end int, f *reading.Filter, course *area.Course, bend *area.Bend) {
 	c.minSpeed = f.MinSpeed
 	if o&noHeading != 0 {

@@ -12,15 +12,17 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A tally of a few queries counts readings as they lie in a file: column by column, and without sorting them. See journal/archive.md.
+// A tally of a few queries counts readings as they lie in a file of the archive: column by column, and without sorting them. Sorting
+// each cell by speed (addSorted) pays only when many queries share its cost.
 
 func (h *surveyedHome) fewQueries() bool { return len(h.queries) <= 8 }
 
 // TakesColumns reports whether a home's blocks may have Columns.
 func (t *Tally[B]) TakesColumns(home city.StationID) bool { return t.survey.homes[home].fewQueries() }
 
-// Needs returns which fields the tally must know of some readings of an extent, or no field if none of the
-// readings can count. The readings' file must have no other seconds, and only ages that the city accepts.
+// Needs returns which columns must be decoded of some readings of an extent, given their reach, which is the cells, box and headings
+// that they lie within. It returns no field if none of the readings can count. The readings' file must have no other seconds, and only
+// ages that the city accepts.
 func (t *Tally[B]) Needs(e past.Extent, r past.Reach) (needs past.Fields) {
 	for _, i := range t.survey.homes[e.Home].queries {
 		q := t.survey.queries[i]
@@ -68,7 +70,7 @@ func (q *Query) sectorsIn(cell grid.Cell) reading.Sectors {
 	return headless | q.Filter.Headings.Sectors()
 }
 
-// takesAll reports whether only their speeds matter of some readings, given whether they are all in the area.
+// takesAll reports whether the query needs nothing but the speeds of some readings. inside says that they all lie in its area.
 func (q *Query) takesAll(inside bool) bool {
 	return inside && q.course == nil && !q.Filter.ReadsAttributes()
 }
@@ -141,6 +143,7 @@ func (t *Tally[B]) addUnsorted(b *past.Block, home *surveyedHome) {
 	t.empty(s)
 }
 
+// sift keeps in the sieve, by query and bin, the speeds of those readings in some columns that count.
 func (t *Tally[B]) sift(s *sieve, e past.Extent, c *past.Columns) {
 	const mostKept = 256 << 10
 	s.runs = s.runs[:0]

@@ -10,7 +10,13 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Patch is the cells of 128 consecutive tile numbers, which are about 64 neighbours.
+// This file has the forms in which a merger keeps recent delayed readings, so that a busy area can count them exactly.
+//
+// Readings are kept by patch, a small block of neighbouring cells, and split by age. The young ones, which are nearly all, are sorted
+// by age, so that the readings of any range of own seconds are a few slices. The old ones are only packed together. A query's Outline
+// says which patches it needs, and a Counter counts their slices.
+
+// A Patch is a block of about 64 neighbouring cells: those whose tile numbers are the same when divided by patchTiles.
 type Patch int32
 
 const patchTiles = 128
@@ -21,7 +27,7 @@ func (t *Tiling) Patches() int { return len(t.ends)/patchTiles + 1 }
 // PatchOf returns the patch that contains a cell.
 func (t *Tiling) PatchOf(cell grid.Cell) Patch { return Patch(t.leaves[cell] / patchTiles) }
 
-// An Outline is the patches of which a query can count readings.
+// An Outline lists the patches that a query touches, and how it uses each cell of them.
 type Outline struct {
 	Patches []Patch // in order
 	uses    []patchUse
@@ -33,9 +39,11 @@ type patchUse struct {
 	allInner bool
 }
 
+// The values of patchUse.byTile, where 0 is a cell that the query does not touch. Counter.sift computes with these numbers in place of
+// a branch.
 const innerCell, clippedCell = 1, 2
 
-// clipped returns the use by which each reading of the same cells is tested.
+// clipped returns a copy in which every cell that the query touches is marked for testing, and none is counted whole.
 func (u patchUse) clipped() *patchUse {
 	for i, how := range u.byTile {
 		u.byTile[i] = min(how, 1) * clippedCell
@@ -94,15 +102,16 @@ func (o *Outline) Size() int {
 	return len(o.Patches) * int(unsafe.Sizeof(patchUse{})+unsafe.Sizeof(Patch(0)))
 }
 
-// Young is the young delayed readings that arrived in one patch in one second, or in a few consecutive ones. It is
-// immutable. The readings are in order of age, which counts from the last second of arrival, and then of arrival.
+// A Young holds the delayed readings of one patch that arrived at most SettleAge seconds late, in one second of arrival or in a few
+// consecutive ones. It is immutable. The readings are in order of age, which counts from the last second of arrival, so those that
+// were taken in one second lie together. Within an age they are in order of arrival.
 type Young struct {
 	readings []youngReading
-	tiles    []uint8       // of each, within the patch
+	tiles    []uint8       // the tile number of each reading's cell, within the patch
 	tags     []reading.Tag // of each reading; empty if no reading has a tag
 	fastest  reading.Speed
-	arrivals int
-	ends     []uint32 // by age, and then by second of arrival: where those readings end
+	arrivals int      // how many seconds of arrival it covers
+	ends     []uint32 // at age*arrivals + the index of a second of arrival: where those readings end
 }
 
 // A youngReading is a delayed reading without its age and cell, which its place in a Young gives.
@@ -112,8 +121,9 @@ type youngReading struct {
 	attributes reading.Attributes
 }
 
-// Old is the other delayed readings that arrived in one patch in one second. It is immutable.
-// Most cells have one or two, so as shares they would take ten times the memory, and the garbage collector most of its time.
+// An Old holds the delayed readings of one patch that arrived in one second, more than SettleAge seconds late. It is immutable. Most
+// cells have only one or two, so the cells share one set of columns. As separate shares they would take ten times the memory, and most
+// of the garbage collector's time.
 type Old struct {
 	columns frame.Share
 	cells   []oldCell
@@ -138,7 +148,8 @@ func (o *Old) Shares() []frame.Share {
 // Size is about the memory that the readings take.
 func (o *Old) Size() int { return o.columns.Memory() + cap(o.cells)*int(unsafe.Sizeof(oldCell{})) }
 
-// SplitByAge returns the young and the old readings of some delayed shares of one patch. Each is nil if there are none.
+// SplitByAge returns the young and the old readings of some delayed shares, which are of one patch and one second of arrival. Each
+// result is nil if it would be empty. The young readings are ordered by a counting sort on age.
 func (t *Tiling) SplitByAge(shares []*frame.Share) (_ *Young, old *Old) {
 	var next [SettleAge + 2]uint32
 	for _, s := range shares {
@@ -192,15 +203,16 @@ func (y *Young) Size() int {
 	return int(unsafe.Sizeof(*y)) + 4*len(y.ends) + len(y.readings)*int(1+unsafe.Sizeof(youngReading{})) + len(y.tags)*int(unsafe.Sizeof(reading.NoTag))
 }
 
-// Ages returns the ages of the youngest and the oldest reading of one second of arrival.
+// Ages returns the ages of the youngest and the oldest reading. The Young must cover only one second of arrival.
 func (y *Young) Ages() (youngest, oldest reading.Second) {
 	first, _ := slices.BinarySearch(y.ends, 1)
 	last, _ := slices.BinarySearch(y.ends, y.ends[SettleAge])
 	return reading.Second(first), reading.Second(last)
 }
 
-// JoinYoung joins the readings of consecutive seconds of arrival, given each second's readings, or returns nil if there are none. The readings that were
-// taken in one second then form a single slice. Before, they were a short slice in each second of arrival, and each slice cost several cache misses.
+// JoinYoung merges the Youngs of one patch for consecutive seconds of arrival, given each second's, or returns nil if there are none.
+// In the result the readings that were taken in one second form a single slice. Apart, they are a short slice in each second of
+// arrival, and each slice costs several cache misses.
 func JoinYoung(seconds [][]*Young) *Young {
 	all, total := slices.Concat(seconds...), 0
 	if len(all) == 0 {
@@ -237,8 +249,8 @@ type Slice struct {
 	first, end uint32
 }
 
-// AppendSlices appends the readings whose ages lie in a range, and that arrived in the
-// seconds from first up to end. Both count from the first second of arrival.
+// AppendSlices appends the slices with the readings whose ages are from youngest through oldest, and that arrived from the second
+// first up to end. first and end count from the Young's first second of arrival, and ages from its last.
 func (y *Young) AppendSlices(list []Slice, youngest, oldest reading.Second, first, end int) []Slice {
 	if y == nil {
 		return list
@@ -258,7 +270,7 @@ func (y *Young) AppendSlices(list []Slice, youngest, oldest reading.Second, firs
 	return list
 }
 
-// HasInner reports whether any of some slices of the ith patch lies in a cell that is counted whole.
+// HasInner reports whether some slices of the outline's ith patch have any reading in a cell that the query counts whole.
 func (o *Outline) HasInner(i int, list []Slice) bool {
 	return slices.ContainsFunc(list, func(s Slice) bool {
 		return slices.ContainsFunc(s.young.tiles[s.first:s.end], func(tile uint8) bool { return o.uses[i].byTile[tile%patchTiles] == innerCell })
