@@ -64,8 +64,7 @@ func TestNoSealWaitsForARouterWhoseReadingsALoanHasTakenElsewhere(t *testing.T) 
 			c.Run(8 * sec)
 			c.lend(0)
 			c.Run(8 * sec)
-			c.mustBePrompt(c.Second()-2, 550*ms) // The router is rightly waited for once its traffic stops.
-			c.audit(c.stop())
+			c.finish(550 * ms)
 		})
 	}
 }

@@ -46,6 +46,7 @@ func (w *writer) speculate(now node.Now) {
 		w.speculated = at
 		w.stamp()
 		s.delivery.Speculate(now, w.group.id, second.Frame())
+		w.expected().Probe(s.Env, at)
 	}
 }
 

@@ -36,6 +36,30 @@ func TestFramesDoNotWaitForDisksWhenReadingsArePrompt(t *testing.T) {
 	}
 }
 
+func TestASealWaitsForASilentRouterButNotForOneWhoseTrafficHasEnded(t *testing.T) {
+	t.Parallel()
+	for _, cutOff := range []bool{false, true} {
+		c, ended := newRing(t, 1), false
+		c.Every(10*ms, func() {
+			if !ended {
+				c.nodes[4].offer(c.newVehicle(0, c.Millis()), c.newVehicle(0, c.Millis()))
+			}
+		})
+		c.Run(5 * sec)
+		c.runTo(995 * ms)
+		ended = true
+		empty := c.Second() + 1
+		c.Run(sec)
+		if cutOff {
+			c.Impair(sim.Across("station-0", "station-4"), sim.Conditions{Loses: 1})
+		}
+		c.Run(555 * ms)
+		if _, delivered := c.deliveredAt[groupSecond{0, empty}]; delivered == cutOff {
+			t.Errorf("with the router cut off %v, the frame is delivered %v after 550 ms", cutOff, delivered)
+		}
+	}
+}
+
 func TestAFrameWaitsForASilentBackupsSwitchButNotForASilentSpare(t *testing.T) {
 	t.Parallel()
 	checkSilentMembers(t, 2*sec)

@@ -298,6 +298,7 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 	case *wire.Pong:
 		for w := range s.writers {
 			w.tracker.NotePong(from, m.Run)
+			w.stragglers.NotePong(now, from)
 		}
 	case *wire.CentreTime:
 		s.centre.Sample(now, m.Millis)

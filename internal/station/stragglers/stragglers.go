@@ -2,8 +2,8 @@
 //
 // A router that has lost its core for a moment has readings in its sockets that came in time. So has a writer that has just got
 // its own core back. Sealing by the clock alone would make those readings late. But a router that forwards many readings of each
-// second does so in the round after the second's end, and its silence then shows that it is held up. That costs no message. A
-// router that stays silent, or is always too late, is waited for only once.
+// second does so in the round after the second's end, and its silence then shows that it is held up. Only then is it pinged, since
+// its traffic may have ended. A router that stays silent, or is always too late, is waited for only once.
 package stragglers
 
 import (
@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/rounds"
 )
 
@@ -29,6 +30,7 @@ type Watch struct {
 	schedule *rounds.Schedule
 	wait     time.Duration
 	routers  []regularRouter
+	probed   reading.Second // the newest for which the missing routers were pinged
 	excused  reading.Second // the newest second in which no router is expected
 
 	second       reading.Second // the newest second whose seal was held
@@ -92,15 +94,33 @@ func (w *Watch) NoteNewSlots(second reading.Second) { w.excused = second + 1 }
 
 // missing returns a router that is expected to send readings of a second and has not, or "".
 func (w *Watch) missing(second reading.Second) string {
-	if second <= w.excused {
-		return ""
-	}
 	for _, r := range w.routers {
-		if r.second == second-1 && r.readings >= minReadings && r.before >= minSeconds-1 {
+		if w.expects(r, second) {
 			return r.name
 		}
 	}
 	return ""
+}
+
+func (w *Watch) expects(r regularRouter, second reading.Second) bool {
+	return second > w.excused && r.second == second-1 && r.readings >= minReadings && r.before >= minSeconds-1
+}
+
+// Probe pings the routers that are missing after a second's last round, since their traffic may simply have ended.
+func (w *Watch) Probe(env node.Env, second reading.Second) {
+	w.probed = second
+	for _, r := range w.routers {
+		if w.expects(r, second) {
+			env.Send(r.name, &wire.Ping{})
+		}
+	}
+}
+
+// NotePong takes a reply to a ping. A router that replies before the close runs in time to forward what it has, and is not waited for.
+func (w *Watch) NotePong(now node.Now, from string) {
+	if w.schedule.UntilSeal(w.probed, w.schedule.Clock(now)) > rounds.CloseMargin {
+		w.routers = slices.DeleteFunc(w.routers, func(r regularRouter) bool { return r.name == from && w.expects(r, w.probed) })
+	}
 }
 
 // Awaits reports whether a second's seal would be held if it were due now.
