@@ -28,6 +28,10 @@ That last rule went by the plan, and cost `city` its p99: 659 to 687 ms in five 
 By then the borrower expected those routers again, and held one seal for them. The gateways' traces blamed `forward`, and a line for each held seal showed one router falling silent at nine hubs at once.
 A writer now compares each second's own slots with the last one's, and expects no router in that second or the next. One run with the same seed then had no such second, and a p99 of 613 ms on a busy machine.
 
+`stadium` still took 660 to 665 ms. When the crowd leaves, its stations have nothing more for the borrowers, and ten of those waited for them. Silence cannot tell that from a stall.
+So a writer now pings a router that has missed the last round, and does not wait for one that replies before the close. That costs no message in a usual second, where a marker from each router would.
+Two runs of 30 s on ten busy cores then had a p99 of 615 and 585, both from their first second, and 541 and 524 in the crowd's last. With a short grace the last round is the close, so there the wait remains.
+
 The shorter wait broke a promise, which a test caught: the first seal must say whether the old writer was silent, and that verdict took 150 ms. It now comes by the first seal.
 
 | not chosen | why |
