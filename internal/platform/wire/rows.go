@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/gridline/gridline/internal/limits"
@@ -11,10 +12,15 @@ import (
 )
 
 // EncodeRow returns a row as it goes in view.Changes.Encoded.
-func EncodeRow[K comparable, V any](key K, row V) []byte { return encodeView(map[K]V{key: row}) }
+func EncodeRow[K comparable, V any](key K, row V) []byte {
+	return encodeView(encoding, map[K]V{key: row})
+}
 
-func encodeView(part any) []byte {
-	encoded, err := encoding.Marshal(part)
+// sortedEncoding makes the same bytes of the same maps, so that their compressed size does not vary, and a simulation replays exactly.
+var sortedEncoding, _ = cbor.EncOptions{Sort: cbor.SortBytewiseLexical}.EncMode()
+
+func encodeView(mode cbor.EncMode, part any) []byte {
+	encoded, err := mode.Marshal(part)
 	if err != nil {
 		panic(err) // every type in a view can be encoded
 	}
@@ -34,7 +40,7 @@ var (
 
 // Compress is for a large update that goes to many nodes. It arrives as it was before.
 func (m *ViewUpdate) Compress() *ViewUpdate {
-	m.Compressed, m.Update = compressor().EncodeAll(encodeView(m.Update), nil), nil
+	m.Compressed, m.Update = compressor().EncodeAll(encodeView(sortedEncoding, m.Update), nil), nil
 	return m
 }
 
