@@ -22,3 +22,7 @@ To say healthy before they are copied would let an operator take the next disk. 
 **Tests:** `TestStationsOnNarrowUplinksAreHealthyInTimeAfterAPowerCut` in internal/lab/sim passes, and `TestAnEmptiedStationOnNarrowUplinksIsHealthyInTime` is expected to fail.
 
 **How it ended.** It is bytes over bandwidth. `TestAnEmptiedStationOnNarrowUplinksIsHealthyWithinMinutes` allows the last run of the table 150 s.
+
+**It was not only bandwidth.** In 0.10.0 that test twice failed after unrelated changes, and the first time we undid the change. Counting each station's bytes showed the cause. The emptied station had one request outstanding,
+for all its groups and peers together, so each peer sent 28 to 50 kB/s and waited while another did. It now has one request outstanding for each peer, and one for each series, since two peers would send the same frames.
+Seeds 0 to 4 were healthy after 128, 93, 114, 176 and 152 s before, and after 67, 78, 78, 90 and 76 s since. A peer's share of its uplink is as it was.

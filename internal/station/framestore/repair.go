@@ -36,14 +36,13 @@ type digestTimer struct {
 
 func (timer *digestTimer) reset() { timer.at, timer.interval = 0, 0 }
 
-// repairState tracks the fetching of frames that other stations have and this one is missing. Only one request is
-// outstanding at a time.
+// repairState tracks the fetching of frames that other stations have and this one is missing. Each peer has one request
+// outstanding at most, to spare its uplink. So has each series, since two peers would send the same frames.
 type repairState struct {
-	tasks     []*repairTask // served round-robin; the outstanding request is for the first
-	requestID uint64
-	asking    bool
+	tasks     []*repairTask // a task goes to the end when its reply comes
+	requestID uint64        // of the latest request
 	syncing   int           // finished tasks that wait for the disk
-	askAt     time.Duration // when the next request may be sent, or the outstanding one times out
+	askAt     time.Duration // when the next request may be sent
 }
 
 // A repairTask is what remains to be fetched from one peer, according to one message of digests.
@@ -60,6 +59,8 @@ type repairTask struct {
 	epochs     finishedEpochs // the epochs that the peer had finished
 	gap        reading.Second // the last second from before an upgrade that was missing, and that this task has filled
 	mismatches []mismatch     // oldest first, and done from the end: new queries want the newest frames
+	requestID  uint64         // of the request that is outstanding, or 0
+	timeoutAt  time.Duration  // when that request is given up
 }
 
 // A mismatch is some seconds in which a peer's frames differ from this station's.
@@ -186,29 +187,60 @@ func (st *Store) areFinal(m *wire.FrameDigests) bool {
 	})
 }
 
-// repair sends the next repair request if it is time to, and returns when to look again.
+// repair sends the repair requests that may be sent now, and returns when to look again.
 func (st *Store) repair(now node.Now) time.Duration {
-	for len(st.repairs.tasks) > 0 {
-		if now.Mono < st.repairs.askAt {
-			return st.repairs.askAt - now.Mono
+	r := &st.repairs
+	// A request has timed out. Each of that peer's other tasks would cost a timeout too, so all are dropped.
+	for _, silent := range r.outstanding() {
+		if now.Mono >= silent.timeoutAt {
+			r.tasks = slices.DeleteFunc(r.tasks, func(task *repairTask) bool { return task.peer == silent.peer })
 		}
-		if st.writes.queuedBytes > maxWriteBytes {
-			return never // the disk is behind, and the end of a write wakes the logic
-		}
-		// The last request has timed out. Each of that peer's other tasks would cost a timeout too, so all are dropped.
-		if silent := st.repairs.tasks[0].peer; st.repairs.asking {
-			st.repairs.asking = false
-			st.repairs.tasks = slices.DeleteFunc(st.repairs.tasks, func(task *repairTask) bool { return task.peer == silent })
-			continue
-		}
-		if !st.ask(st.repairs.tasks[0]) {
-			st.repairs.tasks = st.repairs.tasks[1:]
-			continue
-		}
-		st.repairs.asking = true
-		st.repairs.askAt = now.Mono + repairTimeout
 	}
-	return never
+	wait := never
+	for st.writes.queuedBytes <= maxWriteBytes { // Otherwise the disk is behind, and the end of a write wakes the logic.
+		task := r.next()
+		if task == nil {
+			break
+		}
+		if now.Mono < r.askAt {
+			wait = r.askAt - now.Mono
+			break
+		}
+		if st.ask(task) {
+			task.requestID, task.timeoutAt = r.requestID, now.Mono+repairTimeout
+		} else {
+			r.remove(task)
+		}
+	}
+	for _, task := range r.outstanding() {
+		wait = min(wait, task.timeoutAt-now.Mono)
+	}
+	return wait
+}
+
+// outstanding returns the tasks that await a reply.
+func (r *repairState) outstanding() (tasks []*repairTask) {
+	for _, task := range r.tasks {
+		if task.requestID != 0 {
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks
+}
+
+// next returns the first task whose peer and series have no request outstanding, or nil.
+func (r *repairState) next() *repairTask {
+	outstanding := r.outstanding()
+	for _, task := range r.tasks {
+		if !slices.ContainsFunc(outstanding, func(o *repairTask) bool { return o.peer == task.peer || o.series == task.series }) {
+			return task
+		}
+	}
+	return nil
+}
+
+func (r *repairState) remove(task *repairTask) {
+	r.tasks = slices.DeleteFunc(r.tasks, func(other *repairTask) bool { return other == task })
 }
 
 // ask sends a repair request for the newest mismatch that still differs. It reports false if the task is over.
@@ -251,10 +283,11 @@ func (st *Store) receiveRepairRequest(now node.Now, from string, m *wire.RepairR
 }
 
 func (st *Store) receiveRepairReply(now node.Now, from string, m *wire.RepairReply) {
-	if !st.repairs.asking || m.ID != st.repairs.requestID || from != st.repairs.tasks[0].peer {
+	i := slices.IndexFunc(st.repairs.tasks, func(task *repairTask) bool { return task.peer == from && task.requestID == m.ID })
+	if i < 0 || m.ID == 0 {
 		return
 	}
-	task, size := st.repairs.tasks[0], 0
+	task, size := st.repairs.tasks[i], 0
 	for _, b := range m.Frames {
 		st.take(now, task, b)
 		size += len(b)
@@ -264,7 +297,8 @@ func (st *Store) receiveRepairReply(now node.Now, from string, m *wire.RepairRep
 		m.Through = p.to // the peer no longer has what it offered
 	}
 	p.next = min(m.Through, p.to) + 1
-	st.repairs.tasks = append(st.repairs.tasks[1:], task)
-	st.repairs.asking = false
-	st.repairs.askAt = now.Mono + time.Duration(size)*time.Second/repairBytesPerSecond
+	task.requestID = 0
+	st.repairs.remove(task)
+	st.repairs.tasks = append(st.repairs.tasks, task)
+	st.repairs.askAt = max(st.repairs.askAt, now.Mono) + time.Duration(size)*time.Second/repairBytesPerSecond
 }
