@@ -25,7 +25,8 @@ const (
 	maxCatchUp = 5000
 	// maxBehind is how long after its patience a window waits for a merger that is short of cores. That too is less than the gateways wait.
 	maxBehind = 7000
-	// windowsAtOnce is how many of one query's windows are answered before the others have had their turn.
+	// windowsAtOnce is how many of one query's windows are answered before the other queries have had their turn. smallWindowsAtOnce is
+	// the same for a query with a small area.
 	windowsAtOnce, smallWindowsAtOnce = 2, 8
 )
 
@@ -71,8 +72,8 @@ func (a *answerer) updateAndAnswer(now node.Now, queries []*query.State, newest 
 	a.pass(now, queries, newest, update, nil, clocks)
 }
 
-// count is updateAndAnswer for an increment's queries. Those whose windows need more memory come last:
-// thousands may grow in one second, and the kernel is slow to supply fresh memory.
+// count adds an increment's panes to its queries, and answers the windows that this completes. Queries whose windows need more memory
+// come last: thousands may grow in one second, and the kernel is slow to supply fresh memory.
 func (a *answerer) count(now node.Now, in *build.Increment, newest reading.Second, clocks timebox.Clocks) {
 	growing := a.pass(now, in.Queries, newest, in.Apply, in.Grows, clocks)
 	if len(growing) == 0 {
@@ -189,7 +190,8 @@ func (a *answerer) answer(q *query.State, b *answerBuffer, newest reading.Second
 	}
 }
 
-// sureFrom returns the second before which the stations may lack readings that an earlier cluster saved, or have some that the store masks.
+// sureFrom returns the second before which no answer may be called complete. Before it the stations may lack readings that an earlier
+// cluster saved. While it is not known which masks the history store holds, any second may be masked, so it returns LastSecond.
 func (a *answerer) sureFrom() reading.Second {
 	if a.cluster.MasksUnsure != 0 {
 		return query.LastSecond
@@ -197,8 +199,9 @@ func (a *answerer) sureFrom() reading.Second {
 	return a.cluster.MovedBy()
 }
 
-// waits reports whether a query's next window may still get its data. A query that stands by gets no fresh patience
-// for each try, or missed windows that never fit in memory would keep it from its new windows.
+// waits reports whether an incomplete window should wait for its data. A suspended query fetches none, so it waits only if it is a
+// one-off or stands by to be resumed. Standing by gives no fresh patience for each try: missed windows that never fit in memory would
+// otherwise keep the query from its new windows.
 func (a *answerer) waits(q *query.State, millis int64) bool {
 	return !q.Suspended() || q.Once || q.Account.StandsBy() && millis < max(a.patienceEnd(q, q.End()+q.Delay), a.clock.Millis(a.resumed)+maxCatchUp)
 }
@@ -232,7 +235,9 @@ func (a *answerer) deadline(q *query.State) int64 {
 	return max(a.patienceEnd(q, q.End()+q.Delay), a.fetchingSince(q)+max(catchUp, minWait))
 }
 
-// lastChance is the deadline, or later if the window waits for this merger to build its last step. Patience is for missing data.
+// lastChance returns when a query's next window is answered in any state. That is its deadline, or up to maxBehind later if the window
+// waits for this merger to build its last step. Patience is meant for missing data, and a slow build should not make an answer
+// incomplete.
 func (a *answerer) lastChance(q *query.State) int64 {
 	if q.Answers() && q.AwaitsItsStep() {
 		return max(a.deadline(q), a.patienceEnd(q, q.End()+q.Delay)+maxBehind)
@@ -246,8 +251,9 @@ func (a *answerer) patienceEnd(q *query.State, end reading.Second) int64 {
 	return max(end.Millis()+times.Wait(q.Patience), times.Cutoff(end, 0)+minWait)
 }
 
-// fetchingSince returns when the merger could first fetch the seconds of a query that it had missed. It goes by the
-// present estimate of the time, since the first frames after a start may be old, and the estimate was then too low.
+// fetchingSince returns when the merger could first fetch the seconds that a query had missed: when it was admitted, or the merger
+// resumed. The time of resuming is converted anew in each call, since the first frames after a start may be old, and the estimate of
+// cluster time was then too low.
 func (a *answerer) fetchingSince(q *query.State) int64 {
 	return max(q.Admitted, a.clock.Millis(a.resumed))
 }

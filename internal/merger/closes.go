@@ -13,10 +13,14 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// The coordinators may have to close an epoch from disks alone, which could be old copies. Each live frame says how far the log
-// had got, so a merger can show that a log is not whole. This file is the merger's part in closing epochs.
+// This file is the merger's part in closing epochs.
+//
+// When a group's processes have died, the coordinators close its epoch from what its members' disks hold. A disk may have been
+// restored from an old copy. Its log then lacks saved readings, and the close would take their seconds for empty. Each live frame
+// carries a stamp, which says how far the log had got. So the merger keeps the highest stamps, and reports them while an epoch is
+// being closed, or afterwards if they disprove the close.
 
-// seenSeals is what came with the live frames of the epochs that are not closed, or were closed without it.
+// seenSeals has the stamps that came with live frames, for the epochs that are not closed yet, or whose close a stamp disproves.
 type seenSeals struct {
 	stamps  map[city.StationID][]wire.SeenSeal // the highest of each epoch, before and after each resumption
 	closing map[city.StationID]int             // how many epochs the coordinators are closing, of the groups that have any
@@ -27,7 +31,8 @@ func newSeenSeals() seenSeals {
 	return seenSeals{stamps: map[city.StationID][]wire.SeenSeal{}, closing: map[city.StationID]int{}}
 }
 
-// noteStamp takes the stamp of a live frame, if the epoch is in the view.
+// noteStamp records the stamp of a live frame, if it is the highest so far. It starts no record for an epoch that the view lacks or
+// has closed.
 func (m *Merger) noteStamp(group city.StationID, second reading.Second, stamp epoch.Stamp) {
 	stamps, seal := m.seals.stamps[group], wire.SeenSeal{Group: group, Stamp: stamp, Second: second}
 	switch i := slices.IndexFunc(stamps, func(s wire.SeenSeal) bool { return s.Stamp.SharesMembers(stamp) }); {
@@ -49,7 +54,7 @@ func (m *Merger) disproves(s wire.SeenSeal) bool {
 	})
 }
 
-// reportDisproofs returns such stamps.
+// reportDisproofs returns the stamps that disprove a close, for the heartbeat to the coordinators.
 func (m *Merger) reportDisproofs() (disproofs []wire.SeenSeal) {
 	for _, id := range slices.Sorted(maps.Keys(m.seals.stamps)) {
 		for _, s := range m.seals.stamps[id] {
@@ -100,7 +105,8 @@ func (m *Merger) reportSeals() (seen []wire.SeenSeal) {
 	return seen
 }
 
-// offerUntaken counts the lent slots that the frames of a reply lack.
+// offerUntaken completes, as empty, the slots that were lent to a group and that its fetched frames lack. It does so only for the
+// cells that were asked for, and for frames that show all the loans that the group took up.
 func (m *Merger) offerUntaken(now node.Now, a *arrival, reply *wire.FetchReply) {
 	group, cells := m.fetcher.Asked(a.from, reply)
 	for _, f := range a.frames {

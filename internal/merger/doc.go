@@ -25,4 +25,17 @@
 // There may be a million queries, so no call visits all of them, except at a start or after a pause.
 //
 // A merger keeps no readings or answers on disk. It can fetch everything again, and the other merger of its pair answers meanwhile.
+//
+// The package and its parts use these words:
+//
+//   - A second is live while answers are probably waiting for it: it is one of the few newest.
+//   - A query is served while new seconds are opened for it, and otherwise suspended. A served query is prompt, or deferred if it is
+//     so costly that it is built after the others.
+//   - A query's step is how many seconds it counts in one pane. Its cadence is how many it is built for at a time: its step, or 1 if
+//     that took too long.
+//   - An increment is the panes that one build has made, which are then counted into the queries' windows.
+//   - While the coordinators replace a layout, a merger runs engines for both. Those of the newer layout are redundant.
+//   - A stamp comes with each live frame, and says how far its group's log had got (closes.go).
+//   - A frame is foreign if its sender has no part in the frame's group.
+//   - A rush is a time in which very many answers are due at once.
 package merger

@@ -11,8 +11,9 @@ import (
 	"github.com/gridline/gridline/internal/quantile/form"
 )
 
-// An arrival is a message with frames. Unpacking a city's frames takes a core a good part of each second, so it is done
-// in the background. Live messages wait their turn in the inbox, because a confirmation must follow its speculative frame.
+// An arrival is a received message with frames. Unpacking a city's frames takes a core a good part of each second, so it is done in
+// the background, where jobs may finish in any order. Live messages therefore wait their turn in the inbox, because a confirmation
+// must follow its speculative frame.
 type arrival struct {
 	from    string
 	message wire.Message
@@ -46,6 +47,8 @@ func (a *arrival) confirm(speculative *form.Frame) {
 	}
 }
 
+// enqueue unpacks a message's frames, in the background if that is slow, and then passes the message to receiveFrames. Replies to
+// fetches need no order, and bypass the inbox.
 func (m *Merger) enqueue(now node.Now, from string, message wire.Message, encoded ...[]byte) {
 	a := &arrival{from: from, message: message, encoded: encoded}
 	done := func(now node.Now) { m.receiveFrames(now, a) }

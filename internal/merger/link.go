@@ -10,7 +10,8 @@ import (
 	"github.com/gridline/gridline/internal/quantile/form"
 )
 
-// acknowledge gives a station room for another frame, before any work is done on this one.
+// acknowledge frees a delivery's place in its station's send window, before any work is done on the frame. It clears the delivery's
+// number, so that the partner does not acknowledge a relayed copy too.
 func (m *Merger) acknowledge(station string, d *wire.Delivery) {
 	switch {
 	case !m.fetcher.MayHave(station, d.Group):
@@ -26,7 +27,8 @@ func (m *Merger) acknowledge(station string, d *wire.Delivery) {
 	d.Number = 0
 }
 
-// receiveBlocked believes only the group's own stations. Any other is acknowledged too, since it may be a member that the view lacks.
+// receiveBlocked handles a station's notice that its send window is full. Only a station of the group is believed. Any other is still
+// acknowledged, since it may be a member that this merger's view lacks.
 func (m *Merger) receiveBlocked(now node.Now, station string, b *wire.Blocked) {
 	m.fetcher.Waited(now, now.Mono-m.nextTick) // after a stall, the notices come before the timer
 	if m.fetcher.MayHave(station, b.Group) {
@@ -35,8 +37,9 @@ func (m *Merger) receiveBlocked(now node.Now, station string, b *wire.Blocked) {
 	m.env.Send(station, &wire.FrameAck{Group: b.Group, Number: b.Number})
 }
 
-// renewSubscriptions first sends orders to the stations that are to begin packing, so that even their first frames are small.
-// A station that has packed before would otherwise go by its old orders, and every query since would have to fetch that second.
+// renewSubscriptions renews the subscriptions to frames. It first sends orders to the stations that are about to begin packing, so
+// that even their first frames are small. A station that has packed before would otherwise go by its old orders, and every query
+// created since would have to fetch that second.
 func (m *Merger) renewSubscriptions(now node.Now) {
 	for group, leader := range m.fetcher.Packers {
 		for _, shard := range m.view.Groups[group].Homes() {

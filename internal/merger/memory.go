@@ -51,7 +51,8 @@ func (r *deletedRows) apply(changes view.Changes[string, view.Deleted]) {
 	}
 }
 
-// setAside takes from the queries' memory what they hold in common.
+// setAside tells the budget how much of the queries' memory is used by no single query: the deleted queries' definitions, and the
+// stores of delayed readings.
 func (m *Merger) setAside() {
 	bytes := m.deleted.bytes
 	for _, e := range m.engines {

@@ -122,12 +122,12 @@ type Merger struct {
 	engines     []*engine            // in order of layout and territory
 	draining    []*recorder.Recorder // of stopped engines, whose bins still wait for the store
 	nextTick    time.Duration
-	maskChanges map[city.StationID]int // as last seen
-	unknownPast bool                   // as the engines take it
+	maskChanges map[city.StationID]int // how often each group's masks had changed, when last seen
+	unknownPast bool                   // the value of the view's UnknownPast with which the engines were started
 
 	budget  *budget.Scheduler
 	deleted deletedRows
-	planned reading.Second // after whose seal the queries were last placed
+	planned reading.Second // the second after whose seal the budget last placed the queries
 }
 
 // New returns a merger that waits for its first view.
@@ -241,7 +241,8 @@ func (m *Merger) allMaskChanges() (all int) {
 	return all
 }
 
-// applyMasks forgets all that was counted, if a group's masks have changed. It reports whether it has stopped the engines.
+// applyMasks stops all engines if a group's masks have changed, and reports whether it has. New engines then count everything again,
+// since what a window has counted of a newly masked second cannot be taken out of it.
 func (m *Merger) applyMasks(groups map[city.StationID]view.Group) (stopped bool) {
 	for id, g := range groups {
 		if g.Masks.Changes > m.maskChanges[id] {

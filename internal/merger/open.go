@@ -15,16 +15,18 @@ import (
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
-// An area to which many delayed readings arrive counts them while they are open (package query). This file decides which
-// queries do, and keeps the store as long as they need it.
+// A query counts delayed readings in one of two ways (see package query). Usually it files them in panes. Where many arrive it is
+// opened, and adds their exact counts from a store that all queries share, which is cheaper. This file decides which queries are
+// opened and closed, and keeps the store's readings for as long as they need them.
 
 const (
 	// openRate is from how many delayed readings a second an area is opened. It is closed below two thirds of that, where panes have cohorts.
 	openRate = pane.MostCohortedPerSecond * 3 / 2
-	// An area is closed only after so many such seconds. It cannot be opened again for two minutes, and to file a large one meanwhile takes
-	// many times as long. A stall, a supplier's outage or an overload must not lead to that (journal/staying-open.md).
+	// stayOpen is for how many seconds few readings must arrive before an area is closed. A closed area cannot be opened again for two
+	// minutes, and filing a large one meanwhile takes many times as long. So a stall, a supplier's outage or an overload must not close
+	// it.
 	stayOpen = 600
-	// A query that has had to be counted again is not opened again for so many seconds.
+	// stayFiled is for how many seconds a query is not opened again, after it lost track of its open readings and had to be recounted.
 	stayFiled = 600
 	// The store waits so many seconds for a query that is behind. After that, one whose window is long is counted again from the start.
 	mostOpenLag = 60
@@ -47,7 +49,7 @@ type opening struct {
 
 	reviewed reading.Second // no later second has been filed for a query that is built every second
 	changed  bool           // any query may have become able to take a step
-	moving   []*query.State // otherwise only these may be, in order of place
+	moving   []*query.State // the queries that may be able to take a step even if nothing has changed, in order of place
 }
 
 func (m *Merger) newOpening(e *engine, builders build.Config) *opening {
@@ -63,8 +65,8 @@ func (m *Merger) newOpening(e *engine, builders build.Config) *opening {
 	}
 }
 
-// openBusy opens those of some queries in whose areas enough delayed readings arrive, each from the second that first gives.
-// When a late feed begins, that is thousands at once.
+// openBusy opens those of some queries in whose areas enough delayed readings arrive. first gives the second of arrival from which
+// each is open. When a late feed begins thousands are opened at once, so their outlines are made in parallel.
 func (e *engine) openBusy(now node.Now, queries []*query.State, first func(*query.State) reading.Second) {
 	o := e.opening
 	if o.rates.InAll() < o.rate {
@@ -113,7 +115,8 @@ func (e *engine) openAtStart(now node.Now, q *query.State) {
 	e.openBusy(now, []*query.State{q}, func(*query.State) reading.Second { return first })
 }
 
-// reviewOpen is called before anything of a second is built. Once for each, it opens and closes queries from that second on.
+// reviewOpen must be called before anything of a second is built. In its first call for a second, it opens and closes queries from
+// that second on, recounts those that are lost, and lets the store drop what no query needs.
 func (e *engine) reviewOpen(now node.Now, second reading.Second) {
 	o := e.opening
 	if second <= o.reviewed {

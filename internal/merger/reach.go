@@ -8,8 +8,9 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Seconds that a merger has given up on count as rebuilt, since their group may be down. So it must also
-// hear the groups that the coordinators take to be running, before another merger is stopped for its sake.
+// A merger calls itself ready even if some seconds are missing, since their group may be down. But a merger that is itself cut off
+// from running groups would then look ready too, and another merger might be stopped in its favour. So it must also have heard from
+// every group that the coordinators take to be running. This file finds the groups that it has not heard.
 
 // unheardAfter is how many seconds a running group's deliveries may lag.
 const unheardAfter = 5

@@ -19,7 +19,9 @@ import (
 // seconds without looking at any query, and is built for the queries that are being served when it ends.
 
 const (
-	// With more than crowdedWorker queries for each worker, half a step would not be built during its final seconds. So another span ends leadSeconds before the step.
+	// A step is usually built in two spans, of which the second has its last build.FinalSeconds. A cadence is crowded if it has more than
+	// crowdedWorker queries for each worker. The first span's build would then not be done by the end of the step, so a further span ends
+	// leadSeconds before that end.
 	crowdedWorker = 16_000
 	leadSeconds   = 3 * build.FinalSeconds
 )

@@ -16,8 +16,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A merger keeps its stamps on its disk, since the power cut after which old copies start, or clocks are behind, may have hit it too.
-// Nothing waits for a write, and a merger without the file only knows less.
+// A merger keeps its stamps (closes.go) on its disk. They are needed when stations come back from a power cut with old copies of their
+// disks, or with clocks that are behind, and that power cut may have hit the merger too. Nothing waits for a write, and a merger
+// without the file only knows less.
 
 const (
 	// StampFile is in the merger's folder. It has stampRows, and a CRC-32 of the cluster's id and the rows. Numbers are little-endian.

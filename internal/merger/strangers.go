@@ -10,8 +10,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A refused frame points to a stolen station. But its sender may be a new member that this merger's view lacks, or a former
-// one that was paused and does not know that it has left. So it is reported only if a later view shows neither.
+// A foreign frame is always refused. This file decides whether it is also reported, as the sign of a stolen station. Its sender may
+// only be a new member that this merger's view lacks, or a former one that was paused and does not know that it has left. So the
+// sender becomes a suspect, and is reported only if a later view shows it to be neither.
 
 // viewDelay is how long an update that left the coordinators before a frame came may still be on its way.
 const viewDelay = 2 * time.Second

@@ -18,7 +18,8 @@ type block struct {
 
 func (b *block) last() reading.Second { return b.first + BlockSeconds - 1 }
 
-// Join begins to make the newest block that can be made, in the background. It changes nothing that a reader finds.
+// Join starts a background job that merges the newest BlockSeconds complete seconds which are in no block yet, unless such a job is
+// running. Readers find the same readings before and after.
 func (s *Store) Join() {
 	for first := s.Newest() / BlockSeconds * BlockSeconds; first >= s.first && !s.joining; first -= BlockSeconds {
 		if seconds := s.joinable(first); seconds != nil {
@@ -45,7 +46,8 @@ func (s *Store) joinable(first reading.Second) []*second {
 	return append([]*second(nil), seconds...)
 }
 
-// join relies on a complete second's young readings changing only when it has ended.
+// join makes a block in the background. It needs no lock, since nothing changes a complete second's young readings until the job has
+// ended.
 func (s *Store) join(first reading.Second, seconds []*second) {
 	b := &block{first: first, young: make([]*pane.Young, s.Tiling.Patches())}
 	s.joining = true

@@ -78,7 +78,7 @@ func (s *Store) Guessed(arrival reading.Second) bool {
 	return a != nil && a.guessed
 }
 
-// Misguessed reports whether that is known to be wrong in any of some patches.
+// Misguessed reports whether the guess at a second is known to be wrong in any of some patches.
 func (s *Store) Misguessed(arrival reading.Second, patches []pane.Patch) bool {
 	a := s.at(arrival)
 	return a.misguessed && slices.ContainsFunc(patches, func(p pane.Patch) bool { return a.patches[p].guess.isWrong() })

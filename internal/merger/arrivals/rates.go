@@ -50,7 +50,7 @@ func (c *cellCounts) clear() {
 	c.cells, c.total = c.cells[:0], 0
 }
 
-// InAll is how many arrive in the whole city, as far as the merger gets its frames.
+// InAll returns how many delayed readings arrive each second in all the frames that the merger gets.
 func (r *Rates) InAll() int { return max(r.counts[0].total, r.counts[1].total) }
 
 // Reaches reports whether at least rate delayed readings a second arrive in the given cells.

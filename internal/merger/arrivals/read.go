@@ -7,7 +7,8 @@ import (
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
-// A Region is the young readings of some seconds that arrived in some seconds. Both ranges are half-open, and may be empty.
+// A Region names the young readings that were taken in the seconds [From, To) and arrived in [ArrivedFrom, ArrivedTo). It is a range
+// of time, and not of place. It may be empty.
 type Region struct {
 	From, To               reading.Second
 	ArrivedFrom, ArrivedTo reading.Second
@@ -24,7 +25,8 @@ const (
 	Corrections         // the final readings of those patches
 )
 
-// Clipped returns the same readings as a region that is the same for all who ask for them.
+// Clipped returns the region in a canonical form, without the seconds in which it can have no young reading. Queries that need the
+// same readings then have equal regions, and can share a pile.
 func (r Region) Clipped() Region {
 	r.From, r.To = max(r.From, r.ArrivedFrom-pane.SettleAge), min(r.To, r.ArrivedTo-1)
 	r.ArrivedFrom, r.ArrivedTo = max(r.ArrivedFrom, r.From+1), min(r.ArrivedTo, r.To+pane.SettleAge)
@@ -150,7 +152,8 @@ func (s *Store) hasAny(q *pane.Query, outline *pane.Outline, r Region) bool {
 	return !empty && s.Count(q, outline, r).Count > 0
 }
 
-// Old returns a function that lists the readings that are not young of a range of seconds of arrival, in some patches. Any goroutine may call that.
+// Old returns a function that lists the old readings that arrived in a range of seconds, in some patches. Any goroutine may call the
+// function, even after the store has changed.
 func (s *Store) Old(from, to reading.Second, patches []pane.Patch) func() []pane.Delayed {
 	byArrival := make([][]*pane.Old, to-from)
 	for i := range byArrival {

@@ -5,6 +5,9 @@
 //
 // The store gets its frames as queries do, through a span of package pending for each second. It may also guess a second from
 // speculative frames, and then says where the guess was wrong.
+//
+// Package query explains open readings, and package pane defines patches and young and old readings. A block here is the young
+// readings of a few complete seconds of arrival, merged so that they are quicker to read (blocks.go). It is not a past.Block.
 package arrivals
 
 import (
@@ -104,7 +107,7 @@ func (s *Store) Hold(now node.Now, patches []pane.Patch, from reading.Second) re
 	return from
 }
 
-// HoldOnly keeps no further readings of the patches that are not among some, which must have been held.
+// HoldOnly stops keeping new readings of all patches but the given ones, which must have been passed to Hold before.
 func (s *Store) HoldOnly(patches []pane.Patch) {
 	clear(s.wanted)
 	for _, p := range patches {
@@ -112,7 +115,7 @@ func (s *Store) HoldOnly(patches []pane.Patch) {
 	}
 }
 
-// OpenNew begins to collect the seconds that have been sealed. It must follow the pending table's newest.
+// OpenNew begins to collect the seconds that have been sealed. Call it after the pending table has opened its newest second.
 func (s *Store) OpenNew(now node.Now) {
 	if len(s.seconds) == 0 {
 		return
@@ -281,7 +284,7 @@ func (s *Store) Has(arrival reading.Second, f coverage.Footprint) bool {
 	return a != nil && a.opened && (a.lacking == nil || !a.lacking.Lacks(f))
 }
 
-// HasOld reports whether it still has the readings of a second that are not young.
+// HasOld reports whether the store still has the old readings that arrived in a second.
 func (s *Store) HasOld(arrival reading.Second) bool {
 	a := s.at(arrival)
 	return a != nil && a.hasOld

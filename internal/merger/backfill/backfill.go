@@ -5,6 +5,13 @@
 // its own cells, and the one with least left to read goes first. Many queries at once share one
 // scan, in which each second is read, and its tiles are summed, only once. Each kind of range has its own limit.
 // Heavy queries share no scan, and the stations are not asked to clip for them.
+//
+// The package uses these words:
+//
+//   - A task is the seconds that are left to open for one query, or for a crowd, which is many queries that need the same seconds.
+//   - A range is some consecutive seconds that are opened together, for one task or for the scan.
+//   - A rider is a single task that also takes part in the scan's ranges, while it keeps its own.
+//   - A question is a one-off query.
 package backfill
 
 import (
@@ -72,8 +79,8 @@ type Scheduler struct {
 	scan     []*task // in order of key
 
 	turns int // how many ranges the shared scan has had
-	// Many single tasks were found to need much the same frames. While they have the scan to themselves they fetch nothing alone,
-	// since the stations would pack those frames again for each.
+	// sharing is set when many single tasks need much the same frames, and the scan has no other tasks. They then fetch only as riders,
+	// since the stations would otherwise pack those frames again for each.
 	sharing bool
 
 	rangeOf        map[*pending.Span]*openRange
@@ -255,11 +262,11 @@ func (b *Scheduler) rangeLimit(k kind) int {
 	return maxRanges[k]
 }
 
-// nextTurn returns the task with which the shared scan goes on. All others that need the same seconds take part.
+// nextTurn returns the task whose newest seconds the shared scan reads next. All other tasks that need the same seconds take part.
 //
-// The oldest query goes first, so those that join do not take the scan back to the newest second each time. But it gives every
-// other turn to the oldest that has under half as much left, so a long window does not make a burst of short ones late.
-// Questions have few seconds in common and would need a turn each, so they go newest first.
+// The oldest query goes first, so that queries which join do not take the scan back to the newest second each time. But every other
+// turn goes to the oldest task that has under half as much left, so that a long window does not make a burst of short ones late.
+// Questions have few seconds in common and would need a turn each, so among them the one with the newest seconds goes first.
 func (b *Scheduler) nextTurn(tasks []*task) *task {
 	b.turns++
 	if b.turns%2 == 1 {
@@ -316,8 +323,9 @@ func (b *Scheduler) choose(k kind) ([]*task, fetch.Priority) {
 	return best, fetch.NewQuery
 }
 
-// withRiders returns the tasks of the scan, and the single ones if many wait beside it or they need much the same frames. Their own ranges come one after
-// another, and the scan's serve them all. They keep their own too, which go first and read less than a scan of the whole territory.
+// withRiders returns the tasks of the scan. It adds the single tasks as riders if many of them wait beside the scan, or they need much
+// the same frames: their own ranges come one after another, while one range of the scan serves them all. Riders keep their own ranges
+// too, which have a higher priority and read less than a scan of the whole territory.
 func (b *Scheduler) withRiders() []*task {
 	b.single = b.prune(b.single)
 	riders := slices.DeleteFunc(slices.Clone(b.single), (*task).isHeavy)

@@ -40,10 +40,11 @@ func (t *task) end() reading.Second {
 	return run.To
 }
 
-// isHeavy is also true of a query whose area is so large that describing it to each station would hold up the merger.
+// isHeavy reports whether a query must be backfilled alone: its builds are slow, or its area is so large that describing it to each
+// station would hold up the merger.
 func isHeavy(q *query.State) bool { return q.Account.Heavy() || q.Account.Large() }
 
-// A build leaves out a member of a crowd that has become heavy, and it then gets a task of its own.
+// isHeavy is never true of a crowd. A build leaves out a member that has become heavy, which then gets a task of its own.
 func (t *task) isHeavy() bool { return !t.crowd && isHeavy(t.query()) }
 
 // work is about what one second takes in a build that cannot be divided.

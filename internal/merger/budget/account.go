@@ -32,7 +32,7 @@ type Account struct {
 	booked           entry
 }
 
-// A class says which queries get room first. It is a query's whole state, as far as that depends on its past.
+// A class is a query's rank when there is not room for all: earlier classes get room first.
 type class uint8
 
 const (
@@ -46,11 +46,12 @@ const (
 	classes
 )
 
-// An Origin says what is known of a query's place before the merger started. Each claims more than the one before.
+// An Origin says what is known of whether a query was served before the merger started. Each gives a stronger claim to room than the
+// one before.
 type Origin uint8
 
 const (
-	Added     Origin = iota // it came later, or that start is long past
+	Added     Origin = iota // it was created after the start, or the start is long past
 	Inherited               // it was in the view at the start
 	Old                     // and had been there long enough to be established
 	vouched                 // and the other merger of the pair has served it for a while
@@ -115,7 +116,7 @@ func (a *Account) Vouch() {
 	}
 }
 
-// Usage is what gateways are told.
+// Usage returns what the query takes, as it is reported to the gateways.
 func (a *Account) Usage() wire.QueryUsage {
 	full := a.needed
 	if a.service == answer.Suspended {
@@ -124,7 +125,8 @@ func (a *Account) Usage() wire.QueryUsage {
 	return wire.QueryUsage{Key: a.key, Work: a.work, Bytes: a.fixed + a.held, FullBytes: a.fixed + full, Service: a.service, Shortage: a.shortage}
 }
 
-// demand is what a query takes if it is served. Work on the past gets only what is left.
+// demand is the load of a query if it is served. A one-off query counts with no work, since work on the past gets only the time that
+// is left.
 func (a *Account) demand() load {
 	if a.question {
 		return load{0, a.reserved}
@@ -188,6 +190,7 @@ func (r Review) claim() Origin {
 	return r.origin
 }
 
+// noteGrowth records the second if the query now needs twice its usual work or memory, and lets the usual figures follow its needs.
 func (a *Account) noteGrowth(now reading.Second) {
 	const noise = 100 * time.Microsecond
 	usual, bytes := &a.usual, a.fixed+a.needed
@@ -205,5 +208,6 @@ func (a *Account) noteGrowth(now reading.Second) {
 	usual.bytes += (bytes - usual.bytes) / driftSeconds
 }
 
-// unsure reports whether the query may get no room even if the merger has some.
+// unsure reports whether the query must be placed anew even if the merger is not crowded: it is suspended, or takes more work than any
+// query may.
 func (a *Account) unsure() bool { return a.service == answer.Suspended || a.work > limits.MaxWork }

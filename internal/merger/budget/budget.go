@@ -13,6 +13,15 @@
 //
 // A merger that has just started does not know which queries it served. Its partner names the large ones, and those get their place back.
 // So do all the others, if they fit together.
+//
+// The package uses these words:
+//
+//   - A query's work is the time of one core that one second of it takes. A load is work and bytes together.
+//   - Room is the load that the merger can carry, and a query has a place if it has been given room.
+//   - A query's class is its rank in the competition for room (account.go), and its origin is what is known of its place before the
+//     merger started.
+//   - Fixed bytes are those that a query holds even while suspended: its definition and compiled area.
+//   - The loan here is extra memory that queries may use for a short time (overlap.go). It has nothing to do with loans of slots.
 package budget
 
 import (
@@ -44,14 +53,14 @@ type Scheduler struct {
 	ledger
 	promptWork  time.Duration // that all prompt queries may take
 	overflowed  bool          // the queries that were in the view at the start have not all fitted, so some had no place before
-	established []uint64      // the keys of the large queries in that class
+	established []uint64      // the keys of the large queries that have been served for a while
 	aside       int           // bytes; see SetAside
 	short       bool          // the last plan left some query without room
 
 	unsettled      reading.Second // when it last admitted queries that are older than itself, or ran two layouts
-	catchingUp     bool           // that was lately, and they fit together
-	cramped        bool
-	mostLent, lent int // bytes; see overlap.go
+	catchingUp     bool           // unsettled is recent, and the queries from before the start fit together
+	cramped        bool           // see Cramped
+	mostLent, lent int            // bytes; see overlap.go
 }
 
 // A Decision is a change in how a query is served. The merger must then empty a query that was suspended, and backfill a query that was resumed.
@@ -120,7 +129,7 @@ func (s *Scheduler) Overran(a *Account, after time.Duration) {
 	s.decide(0, a, answer.Deferred, answer.NoShortage)
 }
 
-// decide makes every change of service.
+// decide sets a query's service, and updates its class and the ledger to match. Every change of service goes through it.
 func (s *Scheduler) decide(now reading.Second, a *Account, service answer.Service, shortage answer.Shortage) Decision {
 	d := Decision{a, a.service}
 	a.service = service
@@ -140,8 +149,11 @@ func (s *Scheduler) Watches(a *Account) bool {
 	return a.service == answer.Deferred || a.StandsBy() || a.work > smallWork/4 || !s.isSmall(a.demand())
 }
 
-// Plan decides afresh how some queries are served. It is called once a second, with every query that Watches names,
-// and any others. Queries that are left out keep their place ahead of the rest of their class.
+// Plan decides afresh how some queries are served, and returns the changes. It is called once a second, with every query that Watches
+// names, and any others. Queries that are left out keep their place ahead of the rest of their class.
+//
+// If everything fits, served queries simply stay. Otherwise the queries are ranked, and given room greedily in that order. Then the
+// costliest of those that have room are deferred, until the prompt ones fit in their time.
 func (s *Scheduler) Plan(now reading.Second, queries []Review) (decisions []Decision) {
 	s.established = nil
 	for _, q := range queries {
@@ -224,7 +236,9 @@ func (s *Scheduler) ranked(queries []Review) []Review {
 	return queries
 }
 
-// place adds a query to what is used, or returns what there is too little of.
+// place adds a query's demand to used if it fits, and otherwise returns which resource is short. How much of the capacity a query may
+// fill depends on its class and origin: a large query that is not established must leave room for small ones, and a suspended one must
+// fit with a margin, so that it is not suspended again at once.
 func (s *Scheduler) place(used *load, q Review, c class) answer.Shortage {
 	d, room, most := q.demand(), s.capacity, limits.MaxWork
 	if c != established {
@@ -257,8 +271,8 @@ func (s *Scheduler) place(used *load, q Review, c class) answer.Shortage {
 	}
 }
 
-// promptLimit returns the most work that one of some served queries may take and still be prompt, given the work of all.
-// The dearest are left out until the rest fit in their time.
+// promptLimit returns the most work that one of some served queries may take and still be prompt, given the work of all queries. The
+// costliest are left out until the rest fit in the prompt queries' time.
 func (s *Scheduler) promptLimit(all time.Duration, served []*Account) time.Duration {
 	limit := limits.HeavyWork
 	if all <= s.promptWork {

@@ -40,7 +40,7 @@ type ledger struct {
 	inherited, inheritedSmall load
 }
 
-// An entry is what one account has added to the ledger.
+// An entry is what one account has added to the ledger. It is kept so that exactly the same can be subtracted later.
 type entry struct {
 	load
 	fixed      int

@@ -34,7 +34,7 @@ func (m *memory) Held() int { return m.held }
 // room is the bytes that no query has reserved. Queries take from it in parallel.
 type room struct {
 	atomic.Int64
-	floor int64 // what is left to the small steps of steady queries
+	floor int64 // the last bytes are kept for established queries that grow only a little
 }
 
 func (r *room) take(bytes int64, steady bool) bool {
@@ -45,8 +45,8 @@ func (r *room) take(bytes int64, steady bool) bool {
 	return true
 }
 
-// Reserve makes sure that the query has reserved what it held when it was last weighed, and some more.
-// If there is no room for that, the query must free its memory at once, and be evicted.
+// Reserve makes sure that the query has reserved what it held when it was last weighed, plus more bytes, and reports whether it has.
+// After false the query must free its memory at once, and be evicted.
 func (a *Account) Reserve(more int) bool {
 	lacking := a.held + more - a.reserved
 	switch {

@@ -30,7 +30,7 @@ func (m *meter) Usual() time.Duration { return max(m.samples[0], m.samples[1], m
 // Charge adds to the time that the query has spent on the seconds being built.
 func (m *meter) Charge(d time.Duration) { m.spent += d }
 
-// Built notes that some of a range of seconds was built, and has been charged for.
+// Built notes that a range of seconds has been built and charged for. Further increments of the same range add no seconds.
 func (m *meter) Built(from, to reading.Second) {
 	if to != m.last {
 		m.last = to

@@ -5,14 +5,15 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Queries that fit can need more memory for some seconds: after a start they hold the windows that were missed, and while two
-// layouts run they are held twice. Neither shall cost a window. So there is a loan that only they can have, and a query's copy in
-// the older layout makes way once the newer one answers it.
+// Queries that fit can need more memory for some seconds: after a start they hold the windows that were missed, and while two layouts
+// run they are held twice. Neither should cost an answer. So at those times the budget lends extra memory, which only such queries can
+// have. If that is not enough, a query's copy in the older layout is emptied once the newer one answers it.
 
 // Lend sets how many bytes beyond their own the queries may take at such times.
 func (s *Scheduler) Lend(bytes int) { s.mostLent = bytes }
 
-// updateLoan lends nothing to queries that would not fit afterwards. A second layout's fixed bytes already come from the same source.
+// updateLoan decides how much is lent now. After a start it lends nothing if the queries would not fit once they had caught up. The
+// fixed bytes of a second layout's queries come out of the same spare memory, and so reduce the loan.
 func (s *Scheduler) updateLoan(now reading.Second) {
 	if s.copies > 0 {
 		s.unsettled = now

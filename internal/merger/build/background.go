@@ -28,11 +28,11 @@ type method int
 const (
 	separately  method = iota // a few queries, one by one
 	together                  // many queries, from tiles that they share
-	deferred                  // likewise, for the new seconds of the deferred queries
+	deferred                  // the same, for the new seconds of the deferred queries
 	alone                     // a new second of one heavy query
-	pastAlone                 // a past second of one
+	pastAlone                 // a past second of one heavy query
 	stepped                   // a new span of small queries, a neighbourhood at a time
-	pastStepped               // a past one
+	pastStepped               // the same, for a past span
 	methods
 )
 
@@ -43,7 +43,7 @@ const maxSeparateQueries = 4
 // They wait in one queue, in the order of their deadlines.
 type Background struct {
 	Backwards bool // the queries of a span are taken from the last to the first
-	Shared    bool // another merger takes them from the other end
+	Shared    bool // the partner is alive, and takes a span's queries from the other end
 
 	env    node.Env
 	config Config
@@ -55,7 +55,7 @@ type Background struct {
 	busy       [methods]int // jobs that have not been counted
 	spare      [methods][]*workbench
 	built      []*job    // whose increments have yet to be counted
-	gathered   Increment // likewise, from jobs that have ended
+	gathered   Increment // results that have yet to be counted, of jobs that have ended; see gather
 }
 
 // A piece is an Increment in the queue: one span's new data, and the queries that are to be built from it.

@@ -4,6 +4,9 @@
 // at once, since answers wait for them. All others are built in the background.
 //
 // Every query's build is timed, and is given up if it overruns. That second is then built again, after those of the other queries.
+//
+// A piece is an increment that waits in the background's queue, and a job is some pieces that one goroutine builds. To count an
+// increment is to add its panes to the queries' windows, which happens on the merger's own goroutine.
 package build
 
 import (
@@ -50,7 +53,7 @@ type Increment struct {
 	pending.Data
 	Queries []*query.State // in order of place, if the span is live
 	Results []Result       // one for each query, from when it is about to be built
-	Timed   bool           // its time counts as the queries' work, unlike that of backfill
+	Timed   bool           // the time that it takes is charged as the queries' work; that of backfill is not
 
 	lacking []lackingSecond
 	first   reading.Second
@@ -74,8 +77,8 @@ type progress struct {
 // A Result is what an increment adds to one query.
 type Result struct {
 	pane.Task
-	Prebuilt sketch.Pane       // of other readings, which were precomputed
-	Sketched sketch.Pane       // of others again, which the stations sent as panes
+	Prebuilt sketch.Pane       // of the readings that were built ahead of the seal, and are not in Pane
+	Sketched sketch.Pane       // of the readings that the stations sent as panes
 	Prefiled sketch.Aged       // of delayed readings that were precomputed
 	Missing  timeline.Timeline // set for the seconds from which something is still missing after this increment
 	Unusable bool              // the panes lack some readings, so the query must start the second again
@@ -165,8 +168,8 @@ func (in *Increment) extract(wanted func(*query.State) bool) (extracted []*Incre
 	return extracted
 }
 
-// Counted notes that the increment has been counted, and which of its queries are still missing data.
-// If that was the last part of the whole, it returns all such queries.
+// Counted notes that the increment has been counted, and which of its queries are still missing data. A span's increment may have been
+// divided among jobs. After the last part it returns last, with the queries of all parts that are still missing data.
 func (in *Increment) Counted(remaining []*query.State) (all []*query.State, last bool) {
 	w := in.whole
 	w.remaining = append(w.remaining, remaining...)
@@ -230,7 +233,8 @@ func (in *Increment) Apply(i int) {
 	q.MarkComplete(local, p.From, p.To())
 }
 
-// useReduced finds the queries that cannot use some reduced part, and gives the others their panes from the sketched ones.
+// useReduced deals with the parts of frames that were packed for certain queries. It marks the result of a query that cannot use some
+// such part as Unusable, and gives the other queries the panes that stations made for them.
 func (in *Increment) useReduced(clocks timebox.Clocks, workers int) {
 	if len(in.Reduced) == 0 {
 		return

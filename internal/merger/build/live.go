@@ -143,7 +143,8 @@ func (l *Live) BuildLast(early *Increment, shares [][]frame.Share) {
 	l.Recycle(in)
 }
 
-// countAhead gives the queries their speculative panes. Among queries whose windows need more memory, the oldest get the room.
+// countAhead adds the speculative panes to the queries' sums before the seal. Queries whose sums need more memory for that come last,
+// oldest first, so that the oldest get the room if it runs out.
 func (l *Live) countAhead(s reading.Second, in *Increment) {
 	growing := make([][]int, parallel.Chunks(len(in.Queries)))
 	stopwatches := make([]timebox.Clock, len(growing))

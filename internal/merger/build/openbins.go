@@ -44,10 +44,12 @@ type youngOfBin struct {
 	slices [][]pane.Slice // by patch
 }
 
-// mostCohorted is up to how many readings that a job adds to one bin get cohorts. One vehicle's 100 a second are fewer in five minutes.
+// mostCohorted is the most readings that a job may add to one bin of a query, and still find their cohorts. It is a little more than a
+// vehicle that reports 100 times a second sends in five minutes.
 const mostCohorted = 60 * pane.MostCohortedPerSecond
 
-// mostFiledOld is up to how many old readings it is quicker to file them for each query, than to count a pile for each bin that they are of.
+// mostFiledOld is the number of old readings up to which it is quicker to file them for each query than to count one pile for each of
+// their bins.
 const mostFiledOld = 200_000
 
 // Start starts a job for the oldest seconds that any of some open queries can add, unless one is running. It calls done when that has ended.

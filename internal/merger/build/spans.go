@@ -13,7 +13,8 @@ import (
 
 // A span of many seconds may have a million queries and half a gigabyte of readings. It is divided by place, so that many jobs share the work, and each copies little.
 
-// FinalSeconds is how much of a busy step is left to be built when its answers are due. The rest must be built by then.
+// FinalSeconds is how many seconds of a busy step are left to be built when its answers are due. The earlier seconds are built before
+// then, as a span of their own.
 const FinalSeconds = 4
 
 const (
@@ -79,7 +80,8 @@ func (b *Background) isQueued(has func(piece) bool) bool {
 	return slices.ContainsFunc(b.queue, func(p piece) bool { return p.method == stepped && has(p) })
 }
 
-// isAwaited reports whether answers wait for what is left of a span. Well past its middle the other merger has given them, and the gateways need the cores.
+// isAwaited reports whether answers wait for the rest of a piece. The partner builds a large span from the other end. So once this
+// merger is well past the middle, the partner has given the remaining answers, and the cores are better left to the gateways.
 func (b *Background) isAwaited(p piece) bool {
 	all := len(p.Pending.Queries)
 	return p.Pending.Left == 0 && (!b.Shared || all <= jobQueries*b.config.Workers || 3*len(p.Queries) > all)

@@ -6,6 +6,13 @@
 // can be counted twice.
 //
 // Slot transfers say which group to ask, to believe, and to report as missing. They never make a slot count as received.
+//
+// The package uses these words:
+//
+//   - A transfer is a loan as a frame records it: some slots of a cell that its home has given to a borrower for that second.
+//   - A home is named here by its shard's id, which is a station's id. The view says which group has the shard in a given second.
+//   - While a shard is moving, either its old or its new group may have it in a second. Both are then candidates (owners.go).
+//   - A footprint is the cells of the territory that some queries need.
 package coverage
 
 import (
@@ -25,7 +32,7 @@ type Coverage struct {
 	second    reading.Second
 	homes     ownership.Homes
 	byGroup   map[city.GroupID][]int // the shards of which each group may be the home, by index; nil until it is needed
-	disowned  map[disowning]bool     // true where the group has no epoch
+	disowned  map[disowning]bool     // has an entry for each such word; the value is true if the reason was that the group has no epoch
 	pending   []*pendingHome         // by the home's index in the territory; nil when nothing of that home is missing
 	open      int                    // how many of pending are not nil
 	transfers []frame.Transfer       // in order of cell

@@ -5,8 +5,9 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 )
 
-// Only a cell's home saves its delayed readings, for all slots. A borrower is believed only after the home's frame, so
-// a cell is not complete before that has been offered. Its delayed readings are taken then, once.
+// Only a cell's home saves its delayed readings, whoever has borrowed its slots. A borrower's share is accepted only after the home's
+// frame has named the loan, so no cell is complete before its home's frame has been offered. The cell's delayed readings are taken
+// from that frame, and a bit for each cell keeps them from being taken twice.
 
 // TakeDelayed returns those of a frame's delayed shares that are to be counted, and notes what it says was shed.
 // It must be called before anything else is taken from the frame.

@@ -11,7 +11,9 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Follow takes the view's new homes. There may then be other Sources.
+// This file decides whose frames to believe about a cell, and makes empty frames for slots that are known to be in no real one.
+
+// Follow replaces the Coverage's record of which group has each shard. Sources may then return other groups.
 func (c *Coverage) Follow(homes ownership.Homes) { c.homes, c.byGroup = homes, nil }
 
 func (c *Coverage) candidates(home int) ownership.Candidates {
@@ -52,8 +54,8 @@ func (c *Coverage) IsHome(f *frame.Frame, cell grid.Cell) bool {
 	return ok && f.IsHomeOf(c.territory.homes[home]) && c.candidates(home).Has(f.Group)
 }
 
-// Owns reports whether a frame is that of a cell's home, or the home's frame says that its group has the slots.
-// A stolen station could otherwise replace another group's readings with its own group's frames.
+// Owns reports whether a frame may supply some slots of a cell: it is from the cell's home, or the home's frame has lent those slots
+// to its group. A stolen station could otherwise replace another group's readings with its own group's frames.
 func (c *Coverage) Owns(f *frame.Frame, cell grid.Cell, slots reading.Slots) bool {
 	return c.IsHome(f, cell) || slots&^c.Transferred(cell, f.Group) == 0
 }
@@ -64,10 +66,11 @@ type disowning struct {
 	home  int
 }
 
-// disown notes such a word about a shard that is moving, and reports whether the second is now known to have no home for it.
+// disown records that a group does not have a moving shard in this second, and reports whether neither candidate has it. The shard
+// then saved nothing in the second. noEpoch says that the evidence is the group's lack of an epoch, and not its frame.
 //
-// The new home's frame may lack the shard because of a later move, which a stale view does not show. But no later move
-// reaches a second for which the view says that the new home has no epoch.
+// The new home's frame alone may prove nothing: it may lack the shard because of a later move to a third group, which a stale view
+// does not show. But no later move reaches a second for which the view says that the new home has no epoch.
 func (c *Coverage) disown(group city.GroupID, home int, noEpoch bool) (homeless bool) {
 	candidates := c.candidates(home)
 	if !candidates.Moving {
@@ -107,7 +110,8 @@ func (c *Coverage) Homeless(f *frame.Frame) frame.Frame {
 	return c.emptyFrame(f.Group, empty, func(grid.Cell) reading.Slots { return 0 })
 }
 
-// Untaken returns a frame of empty shares for the lent slots that a borrower's frame lacks. That must have all its shares of the given cells.
+// Untaken returns a frame of empty shares for the lent slots that a borrower's frame lacks. The borrower's frame must have all its
+// shares of the given cells.
 func (c *Coverage) Untaken(f *frame.Frame, cells []grid.CellRange) frame.Frame {
 	return c.emptyFrame(f.Group, nil, func(cell grid.Cell) reading.Slots {
 		lacking := c.Transferred(cell, f.Group)
@@ -123,7 +127,8 @@ func (c *Coverage) Untaken(f *frame.Frame, cells []grid.CellRange) frame.Frame {
 	})
 }
 
-// emptyFrame returns an unobserved frame that stands in for the home of some shards, which are in order, and has some slots of other cells.
+// emptyFrame returns a frame without readings, marked as unobserved, that completes cells which are missing from a group. It has every
+// slot of the cells of the given shards, which are in order, and the slots that slotsOf returns of other cells.
 func (c *Coverage) emptyFrame(group city.GroupID, shards []city.ShardID, slotsOf func(grid.Cell) reading.Slots) frame.Frame {
 	f := frame.Frame{Group: group, Second: c.second, Shards: city.ListShards(shards, group), StandsIn: true, Observation: frame.Observation{Unobserved: true}}
 	for _, cell := range c.MissingFrom(group) {

@@ -11,8 +11,10 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Stations shed when the cluster is short of cores, and then list most cells at many ages. Every query reads those lists in
-// every second, so that must cost little, or the shedding would itself keep the cores short.
+// This file keeps what frames say about delayed readings that were shed, and sums it for each query's area.
+//
+// Stations shed when the cluster is short of cores, and then list most cells at many ages. Every query reads those lists in every
+// second, so they are summed by shard beforehand. Otherwise the shedding would itself keep the cores short.
 
 // shedDelayed is what one frame says was shed of the delayed readings in some cells of one shard.
 type shedDelayed struct {

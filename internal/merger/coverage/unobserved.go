@@ -8,7 +8,8 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// unobserved is what frames have said of the traffic in one home's cells that they do not show.
+// unobserved is what frames have said about readings that they may lack, in one home's cells: because of an outage, a refusal,
+// shedding or a silent feeder.
 type unobserved struct {
 	cells  []grid.Cell // of the shares that missed some
 	missed []float64   // of each share, as a part of its whole cell

@@ -7,11 +7,12 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 )
 
-// TakeWhole takes, in one step each, the shards of which nothing has come yet and a plain frame has all that is missing.
-// That costs time for the frame's readings, and none for its empty cells.
+// TakeWhole is the fast path for a plain frame. It takes in one step each shard of which nothing has come yet, if the frame covers all
+// its missing cells. That costs time for the frame's readings, and none for its empty cells.
 //
-// It returns the shares of those shards, with an empty one for each other cell that has refusals, and reports whether it took any shard.
-// The rest are to be offered one by one. They include an empty share for each missing cell that the frame has and does not list.
+// taken has the shares of those shards, and an empty share for each of their unlisted cells that has refusals. rest has the shares
+// that the caller must still offer one by one, and an empty share for each missing cell that the frame covers without listing it. took
+// reports whether any shard was taken.
 func (c *Coverage) TakeWhole(f *frame.Frame) (taken, rest []frame.Share, took bool) {
 	if f.Whole == nil {
 		return nil, f.Shares, false

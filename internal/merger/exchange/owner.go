@@ -68,7 +68,8 @@ func (in *Incoming) Apply(i int) {
 // Err returns what Apply found to be malformed.
 func (in *Incoming) Err() error { return errors.Join(in.errors...) }
 
-// applyRange never changes a second that is already complete, so a repeated message is not counted twice.
+// applyRange counts another territory's panes of some seconds, or records what that territory is missing of them. It never changes a
+// second that is already complete, so a repeated message is not counted twice.
 func (in *Incoming) applyRange(q *query.State, r wire.PaneRange) error {
 	part := q.Part(in.from)
 	if part == nil || r.Seconds.First < 0 || r.Seconds.First > in.newest {
@@ -118,7 +119,8 @@ func (in *Incoming) isMasked(s reading.Second) bool {
 	return slices.ContainsFunc(in.masked, func(g view.Group) bool { return g.Masks.Has(s) })
 }
 
-// recordMissing leaves alone the seconds that are known to be missing less, since messages may arrive out of order.
+// recordMissing records what another territory lacks of some seconds. It leaves alone the seconds that are known to lack less, since
+// messages may arrive out of order.
 func recordMissing(p *query.Part, from, to reading.Second, missing timeline.Missing) {
 	for _, r := range slices.Collect(p.Coverage.Runs(from, to)) {
 		if r.Unknown || !r.Complete() && missing.Weight <= r.Missing.Weight {

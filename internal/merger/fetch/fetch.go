@@ -21,7 +21,7 @@ type Request interface {
 	MissingFrom(group city.StationID) []grid.Cell
 	// Book returns the queries that the frames must serve. With pushdown there is one, whose panes are better than readings.
 	Book() (_ Book, pushdown bool)
-	// Denied says that a station has replied without any of a group's frames. NotYet is as in the reply.
+	// Denied says that a station has replied without any of a group's frames. notYet says that the station is still going to make one.
 	Denied(group city.StationID, station string, notYet bool)
 	// Unmet says that a station has replied with the frames of the second, and that something is still missing from the group.
 	Unmet(group city.StationID)
@@ -86,8 +86,9 @@ type queue struct {
 	retryTurnAt time.Duration
 }
 
-// queue returns the one for a request. Fetches of history spare the uplink of the first member, which usually leads.
-// Where the link is wide, a long scan asks the other two side by side, by stripes of seconds, since it waits for its round trips.
+// queue returns the group's queue for a request. Fetches of the past begin with the second member, to spare the uplink of the first,
+// which is usually the writer. A long scan is limited by its round trips, so where the link is wide it uses two queues, called lanes.
+// Each asks another member, for alternate stripes of seconds.
 func (g *group) queue(p Priority, s reading.Second) *queue {
 	const lanes, stripe = city.GroupSize - 1, maxSeconds / 2
 	key := queueKey{priority: p}
@@ -119,7 +120,8 @@ type packing struct {
 // pushdownBudget is the part of a query's bound that stations spend on its past. The rest rounds the sum of their panes.
 const pushdownBudget = 0.5
 
-// packingOf is never panes after a first reply, since they are of no use if some of their slots have arrived already.
+// packingOf returns the form in which to fetch a request. After a first reply it never asks for panes, since a pane is of no use if
+// some of its slots have arrived already.
 func (q *queue) packingOf(r *pending) packing {
 	switch book, pushdown := r.Book(); {
 	case pushdown && !r.answered:
@@ -274,9 +276,9 @@ func (f *Fetcher) prune(now node.Now, q *queue) {
 	})
 }
 
-// choose returns the request that has been due for longest (on a tie, the newest) with those of adjacent seconds, and
-// the index of the member to ask. It leaves out adjacent requests that were tried more often, because they could fill
-// every reply.
+// choose picks the requests for one fetch, and the index of the member to ask. It takes the request that has been due for longest (on
+// a tie, the newest), and those of adjacent seconds. It leaves out adjacent requests that were tried more often, because their frames
+// could fill every reply, and the chosen request would never be served.
 func (q *queue) choose(now node.Now) (requests []*pending, next int) {
 	if len(q.requests) == 0 {
 		return nil, 0

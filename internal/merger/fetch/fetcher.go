@@ -6,6 +6,14 @@
 //
 // It also keeps the merger from overloading a narrow link. Where a group's frames keep waiting for room in
 // its send window, it asks for them in a smaller form (forms.go), and limits the fetches in flight (room.go).
+//
+// The package uses these words:
+//
+//   - A form is how small a frame is packed: plain, compact or panes. A group's link is narrow if its frames are wanted in any form
+//     but plain.
+//   - A flight is a fetch that has been sent and has had no reply yet.
+//   - A transferee is a borrower: a group to which slots of the merger's cells are lent.
+//   - A group is silent after a short time without a frame, and lost after a longer one.
 package fetch
 
 import (
@@ -140,8 +148,8 @@ func (f *Fetcher) Crossed(id city.StationID, station string, bytes int) {
 	}
 }
 
-// firstToAsk returns the index of a member. The last leader is passed over while another than the usual writer delivers,
-// since it may have been replaced for its silence.
+// firstToAsk returns the index of the member to ask first. That is the queue's preferred one, unless it has just been replaced as
+// writer by a station other than the usual writer. It was then probably replaced for being silent, so the new writer is asked.
 func (q *queue) firstToAsk() int {
 	g := q.group
 	index := func(name string) int {

@@ -137,7 +137,8 @@ func (f *Fetcher) formOf(g *group) wire.GroupSubscription {
 	return wire.GroupSubscription{Group: g.id, Form: d.Form, ErrorBudget: d.ErrorBudget}
 }
 
-// Packers yields each station that is about to begin packing a group's frames: the group leaves the plain form, or is handed over to it.
+// Packers yields each group with a station that is about to begin packing its frames, and that station: either the group is leaving
+// the plain form, or the station is about to become its writer.
 func (f *Fetcher) Packers(yield func(city.StationID, string) bool) {
 	narrowed := f.forms.narrowed
 	f.forms.narrowed = nil

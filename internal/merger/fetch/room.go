@@ -39,6 +39,8 @@ func (f *Fetcher) reviewRoom(now node.Now) {
 	f.congested = !f.few(waiting)
 }
 
+// hasRoom reports whether a queue may send a fetch now. Fetches from lost groups take no place from the others, since they bring no
+// reply.
 func (f *Fetcher) hasRoom(now node.Now, q *queue) bool {
 	s := &f.schedulers[q.priority]
 	idle := s.idleFlights

@@ -50,7 +50,7 @@ func newEntry(f *Frame) entry {
 	return k
 }
 
-// open leaves out the other cells, if it is given some and the frame is plain.
+// open decodes a cached frame. If it is given cells and the frame is plain, it decodes only those.
 func (k *entry) open(cells []grid.CellRange) *Frame {
 	encoded := k.encoded
 	if k.sparse {
@@ -76,7 +76,7 @@ const (
 	keptUnread = 48 << 20
 	// How far back a read went is remembered for at least this many seconds, and at most twice as many.
 	reachLasts = 3600
-	// The map of cells' speeds reads the last few seconds, and fetches nothing.
+	// leastReach seconds are always kept, for package cellspeeds, which reads the last few seconds and fetches nothing.
 	leastReach = 4
 )
 

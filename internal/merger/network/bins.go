@@ -48,6 +48,9 @@ func (t *Territory) binIfDue(now node.Now, q *query) {
 	}
 }
 
+// binIfCounted begins to write a query's next bin, unless some of its reads have not been tried, or it is still waiting for missing
+// readings. If some shards stay missing, it writes the segments that are not near them, and the ledger remembers to make the rest
+// later.
 func (t *Territory) binIfCounted(q *query, l *ledger) {
 	c, bin, end := t.View.City, q.bin, q.bin+t.binLength()
 	var spans []history.CountedSpan
@@ -114,7 +117,8 @@ func (t *Territory) binIfCounted(q *query, l *ledger) {
 	q.binning = k
 }
 
-// extent returns the Extent of a bin which lacks readings of some shards, and whether the bin has any segments that the store may lack.
+// extent returns which segments a bin's file will have, given the shards whose readings it lacks. useful is false if the file would
+// add nothing to what an earlier try has stored.
 func (q *query) extent(lacking []city.ShardID) (_ history.Extent, useful bool) {
 	switch whole := q.remake == nil || q.remake.near == nil; {
 	case whole && lacking == nil:
@@ -126,6 +130,8 @@ func (q *query) extent(lacking []city.ShardID) (_ history.Extent, useful bool) {
 	}
 }
 
+// write stores a query's definition, and then a file of its bins. If the query was deleted and a user has removed its history
+// meanwhile, the file is taken back.
 func write(ctx context.Context, h *history.History, row *view.Query, deleted *view.Deleted, file *history.SegmentFile, bin reading.Second) (err error) {
 	if deleted == nil {
 		err = h.Define(ctx, []*view.Query{row})

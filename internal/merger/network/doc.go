@@ -12,4 +12,15 @@
 //   - Outbox sends the table's pieces to the gateways.
 //
 // Lots are immutable, and all work on them is in short background jobs (jobs.go). None starts while a second is being sealed.
+//
+// The package uses these words:
+//
+//   - A series is one query's readings as one version of the network matches them. A region is the segments of a version that the
+//     territory answers.
+//   - A read is some seconds and cells that some series have not counted yet. A gap is what a read's block turned out to lack, which
+//     becomes a new read, and a hole is a read as it affects one window.
+//   - A lot is either a run, which lists its readings exactly, or a rounded block (package keyed). A loose lot may be rounded again,
+//     and a firm one may not.
+//   - A piece is a fixed range of a table's segments, the unit in which tables are computed and sent.
+//   - A ledger records which of a query's bins the store lacks, and a remake is a temporary query that makes them.
 package network

@@ -27,7 +27,8 @@ const (
 	partnerLead = 10 // by which the first merger of a pair writes before the second
 )
 
-// triesToGiveUp is how often the stations must all have said that they lack some readings.
+// triesToGiveUp is in how many tries in a row every station must have said that it lacks some readings, before a bin that is older
+// than the retention is given up.
 const triesToGiveUp = 3
 
 // A ledger is what the store has of one query's history, over all its changes.
@@ -96,7 +97,7 @@ func (t *Territory) openLedgers() {
 	}
 }
 
-// firstBin returns the first whose frames the stations may have.
+// firstBin returns the query's first bin whose frames the stations may still have.
 func (t *Territory) firstBin(l *ledger) reading.Second {
 	cluster := &t.View.Cluster
 	first := max(min(t.View.FirstHold(t.newest), cluster.HistoryHold()), l.row.FirstBin(t.binLength()))
@@ -160,7 +161,8 @@ func (t *Territory) inBackground(work func(context.Context) error, then func(err
 	})
 }
 
-// compare finds the bins of a span that the store lacks.
+// compare sets a ledger's missing bins to those of a span that the store lacks, and gives up those that can no longer be made. removed
+// says that a user has removed the query's history.
 func (t *Territory) compare(l *ledger, from, to reading.Second, removed bool) {
 	const mostUntried = 1024
 	key, length, times := l.row.HistoryKey(), t.binLength(), &t.View.City.Schedule
@@ -274,7 +276,8 @@ func (t *Territory) cannotRemake(q *query) bool {
 	return q.suspended() || slices.ContainsFunc(t.versionsOf(q), func(v view.NetworkVersion) bool { return errors.Is(t.Maps.failure(v.Version), fs.ErrNotExist) })
 }
 
-// addWritten lowers what a territory says of history to what also holds for the network queries.
+// addWritten lowers the territory's reported progress in history to the first bin that a network query may still lack. The stations
+// drop frames by that report, so it must not pass a bin that is neither stored nor given up.
 func (t *Territory) addWritten(w *wire.Written) {
 	if t.History == nil {
 		return

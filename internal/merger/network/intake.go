@@ -110,7 +110,7 @@ func (s *shard) reads(yield func(*read) bool) {
 
 const lastSecond = reading.Second(1) << 40
 
-// enqueue adds a read to a queue, or to a read in that which it joins.
+// enqueue adds a read to a queue. If it adjoins a like read in the queue, the two become one.
 func enqueue(queue []*read, r *read) []*read {
 	for _, other := range queue {
 		switch {
@@ -133,7 +133,8 @@ func (s *shard) open(to reading.Second) {
 	}
 }
 
-// subscribe gives some new series their shards' seconds, back to the first that each needs. Either all of them are remakes, or none.
+// subscribe adds some new series to their shards, and queues reads of their past, back to the first second that each needs. Either all
+// of them are remakes, or none is.
 func (t *Territory) subscribe(added []*series) {
 	if len(added) == 0 {
 		return

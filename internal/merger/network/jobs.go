@@ -18,7 +18,8 @@ const (
 	bytesPerPiece = 4 << 10   // the fixed cost of a piece, in bytes of sources
 
 	jobTime = 10 * time.Millisecond
-	// The main loop starts the jobs. When other queries keep it busy, each is longer by up to this factor, or the free cores would stand idle.
+	// Only the merger's own goroutine starts jobs. When other queries keep that busy, cores would stand idle between two jobs, so each
+	// job is made longer by up to this factor.
 	mostStretch = 20
 )
 
@@ -77,7 +78,8 @@ func (t *Territory) startJob(began node.Now, work func(), then func(node.Now)) {
 	})
 }
 
-// dueTask returns what a window that is due waits for, besides its last readings.
+// dueTask returns the task that a query's due window waits for: its sum while its last readings are still being counted, and then its
+// answer.
 func dueTask(q *query, s *series) *task {
 	if q.awaited {
 		return s.summing
@@ -172,7 +174,8 @@ func (t *Territory) startCount(now node.Now, queue *[]*arrival) bool {
 	return true
 }
 
-// count returns the reads of what the block lacks.
+// count matches the block's readings to segments, gives them to the counters of its series, and returns new reads for what the block
+// lacks.
 func (a *arrival) count(c *city.City, masks map[city.StationID]view.Masks, counters map[*series]*tally.Counter) []*read {
 	if a.read.series[0].query.remake != nil {
 		masks = nil

@@ -95,7 +95,8 @@ func (q *query) endSeries(test func(*series) bool) (ended bool) {
 
 func everySeries(*series) bool { return true }
 
-// charge books a job's time. Work on the past gets only what is left, so it says nothing of what the query needs.
+// charge books a job's time as the query's work, unless the query is still filling its past. Such work gets only the time that is
+// left, and says nothing of what the query will need.
 func (q *query) charge(d time.Duration) {
 	if !q.filling {
 		q.account.Charge(d)

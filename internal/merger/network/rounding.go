@@ -9,13 +9,15 @@ import (
 	"github.com/gridline/gridline/internal/roads/tally"
 )
 
-// Rounding is repeated, and each time may bring the slack up to a greater part of the query's bound. docs/error.md has the proof.
+// A step's readings may be rounded several times. Each rounding may bring the error up to a greater share of the query's bound:
+// looseShare while more readings are expected, firmShare once the step has settled, and all of it when a window is summed.
+// docs/error.md has the proof.
 const (
 	looseShare = 0.25
 	firmShare  = 0.5
 )
 
-// A rounding costs as much for each segment as some thirty readings do, so it is put off for as long as memory allows (journal/network-queries.md).
+// A rounding costs as much for each segment as some thirty readings do, so it is put off for as long as memory allows.
 const (
 	// settleSeconds after its end, a step has had most of its delayed readings, also from suppliers that send a minute's at once.
 	settleSeconds = 60
@@ -113,8 +115,8 @@ func smallRunsAmong(lots []*tally.Lot) []*tally.Lot {
 	return slices.DeleteFunc(small, func(l *tally.Lot) bool { return l.Size() > bytes/4 })
 }
 
-// replace begins to round some of a class's loose lots into one, to a share of the query's bound. With none it joins them, and they must be runs.
-// They stay in use until that is done.
+// replace begins to make one lot of some of a class's loose lots, rounded to a share of the query's bound. With a share of 0 it joins
+// them without rounding, and they must be runs. The old lots stay in use until the new one is ready.
 func (s *series) replace(key tally.Key, lots []*tally.Lot, share float64) {
 	sum := tally.NewLot(key)
 	if share > 0 {

@@ -28,8 +28,8 @@ type series struct {
 	summing *task
 }
 
-// A class is the lots that count in the same of the windows and bins that are yet to be made.
-// Firm ones are not rounded again, since they have little of the bound left.
+// A class is the lots that count in exactly the same future windows and bins, and so may be merged. Its firm lots are not rounded
+// again, since they have little of the bound left.
 type class struct {
 	tally.Key
 	loose, firm []*tally.Lot

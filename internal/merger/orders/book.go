@@ -2,6 +2,9 @@
 //
 // A Book indexes some queries by the homes that they touch. A Sender keeps the stations' orders for live frames in step
 // with the book of the standing queries. A fetch carries its orders with it.
+//
+// An order lists, for one home, the queries that need only some of its readings, and gives the strictest error bound among those that
+// need them all. A station that packs a frame may leave out or round whatever no query in its order needs.
 package orders
 
 import (

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// If a frame still lists the old queries this long after an order was sent, the order is sent again. Silence shows nothing.
+	// If a frame that comes this long after an order was sent still lists the old queries, the order is sent again. It is not sent again
+	// while no frame comes, since that says nothing of whether it arrived.
 	resendAfter = 2500 * time.Millisecond
 	// A station that has sent no frame with a home's cells for this long gets no more orders for that home.
 	idleAfter = 3 * time.Second

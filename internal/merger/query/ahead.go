@@ -7,6 +7,9 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
+// This file does the work of a new second before its seal, from speculative frames, so that the answer follows the seal quickly. What
+// is counted ahead is only a guess, and must be confirmed or undone before any answer reads it.
+
 // CountAhead puts a second's speculative pane in the sum, so that after the seal only the answer is left to make.
 // It stays there if the second's pane turns out to be the same. Otherwise it is taken out before the sum is read.
 func (q *State) CountAhead(s reading.Second, p sketch.Pane) {
@@ -18,8 +21,8 @@ func (q *State) CountAhead(s reading.Second, p sketch.Pane) {
 	}
 }
 
-// SlidesLate reports whether the oldest pane stays in the sum until the next one comes. No answer then waits for
-// that work, and the sum is brought into the CPU's cache once for both.
+// SlidesLate reports whether the sum is left as it is after an answer, and slides only when the next second's pane comes. No answer
+// then waits for the subtraction of the oldest pane, and the sum enters the CPU's cache once for subtracting and adding.
 func (q *State) SlidesLate() bool { return q.Refresh == 1 && q.Answers() }
 
 func (q *State) dropAhead() {
@@ -38,7 +41,8 @@ func (q *State) addToSum(p sketch.Pane) {
 	}
 }
 
-// FileAhead is CountAhead for a second's delayed readings. They stay filed if they turn out to be the first that the complete second has.
+// FileAhead files a second's speculative delayed readings before its seal. They stay filed if the complete second's panes begin with
+// exactly these, and are otherwise taken out again (checkAhead).
 func (q *State) FileAhead(s reading.Second, panes sketch.Aged) {
 	p := q.Local()
 	q.unfileAhead()
@@ -56,7 +60,8 @@ func (q *State) FileAhead(s reading.Second, panes sketch.Aged) {
 	p.delayed.aheadLags = q.file(p, p.delayed.ahead)
 }
 
-// checkAhead is called when some seconds of the local part have become complete, before they are filed.
+// checkAhead undoes FileAhead if the guess was wrong. It is called when some seconds of the local part have become complete, before
+// they are filed.
 func (q *State) checkAhead(from, to reading.Second) {
 	ahead := &q.Local().delayed.ahead
 	if ahead.Panes == nil || ahead.Second < from || ahead.Second >= to {

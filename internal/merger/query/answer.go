@@ -33,7 +33,7 @@ func (q *State) Answer(a *answer.Answer) {
 	}
 }
 
-// MakeIncomplete takes the figures from one of the query's answers, if its window begins before a second.
+// MakeIncomplete turns a complete answer into an incomplete one, without figures, if its window begins before sureFrom.
 func (q *State) MakeIncomplete(a *answer.Answer, sureFrom reading.Second) {
 	unsure := sureFrom - (a.End - reading.Second(q.Window))
 	if unsure <= 0 || !a.Complete() || q.Footprint.Empty() && len(q.Parts) == 1 {

@@ -66,7 +66,7 @@ type binning struct {
 	length   reading.Second // of a bin; 0 if the query's own panes make none
 	next     reading.Second // the first second whose punctual readings have not been taken
 	own      BinPart        // the bin's seconds before next
-	sumBytes int            // the size of own's first pane, if it is a sum; the few panes after it are mostly in the window too
+	sumBytes int            // the size of own's first pane, if that is a sum; the few later panes are mostly in the window too, and counted there
 	delayed  []delayedPart  // in order of arrival, and then from the newest bin to the oldest
 	arrived  []Arrived      // complete seconds of arrival, yet to be added to delayed
 	finished []Bin          // without their delayed readings
@@ -110,7 +110,8 @@ func (b *binning) skipTo(s reading.Second) {
 	b.next, b.own, b.sumBytes = end, BinPart{}, 0
 }
 
-// keepForBins takes the delayed readings of some seconds that have just become complete. Answers may be waiting, so it only notes a few.
+// keepForBins keeps for the bins the delayed readings of some seconds of arrival that have just become complete. Answers may be
+// waiting, so it puts off adding them (binArrived) until several seconds have collected.
 func (q *State) keepForBins(p *Part, from, to reading.Second) {
 	b := &q.bins
 	for _, a := range p.ArrivedIn(from, to) {
@@ -181,8 +182,8 @@ func (d *delayedPart) appendTo(panes []sketch.Pane) []sketch.Pane {
 	return panes
 }
 
-// takePanes adds the panes of the seconds before end to their bins. It stops at an incomplete second, whose data may yet come.
-// But if its bin had ended by giveUp, it skips the whole bin.
+// takePanes adds the panes of the seconds before end to their bins. It stops at an incomplete second, whose data may yet come. But if
+// that second's bin ends at or before giveUp, it gives the whole bin up and goes on.
 func (q *State) takePanes(end, giveUp reading.Second) {
 	if b := &q.bins; b.length > 0 && b.next < end {
 		q.takePanesUpTo(end, giveUp)

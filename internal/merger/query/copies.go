@@ -13,9 +13,11 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A merger that has just started copies its partner's windows, and answers the last minute again. For that it needs all that arrived in
-// the seconds which it copies. But a partner with very late readings has dropped or settled some, in a way that suits only its next
-// window and later ones. The copy then begins with that window.
+// This file is the delayed readings' side of copying windows from the partner after a start (package restore).
+//
+// The merger that starts wants to answer the last minute again, and for that it needs every reading that arrived in the seconds that
+// it copies. But if readings come very late, the partner has dropped or settled some of them, in a way that is right only for its own
+// next window and later ones. The copy then begins with that window.
 
 // slightlyLate is the greatest age of readings that are not very late.
 const slightlyLate = 30
@@ -28,8 +30,9 @@ func (d *delayed) heldBefore() reading.Second {
 	return d.oldestAge
 }
 
-// CopyDelayed returns the local part's delayed readings for the partner: by second of arrival, except for the
-// settled readings. It reports false if the readings cannot be told apart in that way.
+// CopyDelayed returns the local part's delayed readings for the partner: the settled ones by their own second, and the others by
+// second of arrival. It reports false if the query cannot be copied, because some pane mixes several seconds of arrival, or the window
+// has delayed readings that were shed.
 func (q *State) CopyDelayed() (c *wire.CountedDelayed, ok bool) {
 	p := q.Local()
 	if p.delayed == nil && q.copiedTo == 0 && q.open == nil {

@@ -45,11 +45,11 @@ type delayed struct {
 	bytes     int            // of all their panes
 	oldestAge reading.Second // the greatest that it has had, in whole steps
 	wholeFrom reading.Second // nothing that has arrived from this second on has been dropped
-	lastCount uint64         // how many readings were filed last
+	lastCount uint64         // how many readings were filed of the last second of arrival that had any
 	ahead     Arrived        // is filed too, see FileAhead
 	aheadLags bool           // it has readings that the query does not wait for
 	unsettled reading.Second // unless 0, settling has been put off for the seconds of arrival from this one on
-	shedTo    reading.Second // no second from this one on has had readings shed
+	shedTo    reading.Second // no second from this one on has had delayed readings shed
 }
 
 func (d *delayed) findArrived(s reading.Second) int {
@@ -108,8 +108,9 @@ func (q *State) windowed(arrival reading.Second) reading.Second {
 	return floorTo(arrival+1-q.width(), q.step)
 }
 
-// Filing says how the delayed readings are to be filed that arrive in a span which begins with a second. Any goroutine may call it.
-// Of a second that is open it takes only the old ones that a window counts.
+// Filing says how to file the delayed readings that arrive in a span which begins with the second first. Any goroutine may call it. If
+// that second of arrival is open, only old readings that a window counts are filed: the young ones, and the bins, are served from the
+// store.
 func (q *State) Filing(first reading.Second, how FilingMode) pane.Filing {
 	if how.open {
 		return pane.Filing{Base: first, Step: q.step, Windowed: q.windowed(first), OnlyOld: true, Dense: how.dense}
@@ -214,7 +215,8 @@ func (q *State) settlePutOff() {
 	}
 }
 
-// file reports whether there are readings that the query does not wait for.
+// file files the readings of one complete second of arrival under their own seconds, and adds to the sum those that belong in it.
+// Readings that are too old for any window are dropped. It reports whether some came later than the query waits for.
 func (q *State) file(p *Part, a Arrived) (lags bool) {
 	d, arrival := p.delayed, floorTo(a.Second, q.step)
 	if len(a.Panes) > 0 {
@@ -281,7 +283,8 @@ func (q *State) putFiled(d *delayed, f *filedSecond, age reading.Second, more sk
 	}
 }
 
-// place returns the index of a filed second, which it adds if need be. It is quick for one that lies just before an index.
+// place returns the index in filed of a second, and inserts the second if need be. It needs no search if the second belongs just
+// before the index near.
 func (d *delayed) place(s reading.Second, near int) int {
 	i := near
 	switch {

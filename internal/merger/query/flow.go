@@ -5,7 +5,9 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// describeFlow says when the readings of the next window were taken. It goes by whole steps, so that it does not depend on which are condensed.
+// describeFlow fills in when the next window's readings were taken: how long after its start the first, how long before its end the
+// last, and the mean speed of the newest. It goes by whole steps, so that the result is the same whether or not a step's panes have
+// been joined.
 func (q *State) describeFlow(f *answer.Flow) {
 	first, last := q.end, q.Start()
 	for i := range q.Parts {
@@ -35,7 +37,7 @@ func (q *State) describeFlow(f *answer.Flow) {
 	}
 }
 
-// hasReadings does not count readings that the filter could not judge.
+// hasReadings reports whether any of the second's panes has a reading. Readings that the filter could not judge do not count.
 func (f *filedSecond) hasReadings() bool {
 	for p := range f.all {
 		if p.Count() > 0 {

@@ -71,8 +71,8 @@ func (q *State) Grows(panes ...sketch.Pane) bool {
 	return q.keepsSum() && slices.ContainsFunc(panes, func(p sketch.Pane) bool { return p.Size() > 0 && p != q.ahead && q.sum.Growth(p) > 0 })
 }
 
-// Reserve makes sure that the query has reserved what it held when it was last weighed, and some more.
-// If there is no room for that, the query has outgrown the memory, and is finished at once.
+// Reserve makes sure that the budget has granted the query the memory that it held when last weighed, plus more bytes, and reports
+// whether it has. If there is no room, the query is marked Outgrown and finished at once.
 func (q *State) Reserve(more int) bool {
 	if !q.Account.Reserve(more) {
 		q.Outgrown = true

@@ -11,13 +11,15 @@ import (
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
-// Filing reads every delayed reading of an area, and shares no work with other queries. So where many arrive, a query counts the young
-// ones while they are open instead: it adds their exact counts to its sum as they arrive, and subtracts the exact counts of each second
-// when that leaves the window or is settled. Both come from a store and from tallies that the queries share. docs/error.md has the proof.
+// Filing reads every delayed reading of an area, and shares no work with other queries. So where many arrive, a query is opened, and
+// counts the young ones in another way. It adds their exact counts by speed to its sum as they arrive, and subtracts the exact counts
+// of each second when that second leaves the window or is settled. It keeps no panes of them meanwhile: both counts come from a store
+// (package arrivals) and from tallies that all queries share. docs/error.md has the proof.
 //
-// That holds for one range of seconds of arrival, whose young readings are not filed, and whose readings reach the bins in bulk.
+// A query is open for one range of seconds of arrival. The young readings that arrive in the range are not filed, and its readings
+// reach the bins in bulk (openbins.go). The query advances by a Step for each second of arrival.
 
-// open is how far a query has got with such a range.
+// open is how far a query has got with its open range.
 type open struct {
 	store      *arrivals.Store
 	outline    *pane.Outline
@@ -36,10 +38,11 @@ type open struct {
 	blocked bool // the store lacks what the next step needs
 	lost    bool // it never will have it, or a step was given up: the query must be Reset
 
-	// These are cut-offs. At the first many readings last arrived, at the second few did, and from the third on that may be looked into again.
+	// The values of cutoff at which many readings last arrived, at which few last did, and from which CheckSparse may count again.
 	busyAt, sparseAt, checkAt reading.Second
 
-	// The young readings that arrived before binned have been added to the bins, or need not be. So have the old ones before oldBinned, which is no later.
+	// The young readings that arrived before binned have been added to the bins, or need not be. So have the old ones that arrived before
+	// oldBinned, which is never after binned.
 	binned, oldBinned reading.Second
 }
 
@@ -55,7 +58,8 @@ func (q *State) IsSimple() bool {
 	return !q.Footprint.Empty() && !q.Account.Large() && q.Compiled.Cover.MostEdges() <= mostEdges
 }
 
-// Open begins a range with a second, or as soon after it as the store can. No frame of that or a later second may have been filed for the query.
+// Open begins the open range with the second of arrival first, or as soon after it as the store can. No frame of that or a later
+// second may have been filed for the query.
 func (q *State) Open(now node.Now, store *arrivals.Store, outline *pane.Outline, first reading.Second) {
 	first = store.Hold(now, outline.Patches, first)
 	q.open = &open{store: store, outline: outline, first: first, end: LastSecond, cutoff: first, binned: first, oldBinned: first, busyAt: store.Newest()}
@@ -76,6 +80,7 @@ func (q *State) openSeconds() reading.Second {
 	return min(q.width(), min(q.times.Late(), pane.SettleAge)+1)
 }
 
+// drained reports whether the range is closed, and the sum has no open readings left.
 func (o *open) drained() bool  { return o.oldest >= o.end && !o.guessed }
 func (o *open) finished() bool { return o.drained() && o.oldBinned >= o.end }
 
@@ -117,7 +122,8 @@ func (q *State) isOpenCounted() bool {
 	return !o.lost && (o.drained() || o.isHeldFrom(o.oldest) && q.confirmGuess() && o.cutoff >= q.cutoff())
 }
 
-// confirmGuess reports whether all that the sum has is final.
+// confirmGuess reports whether all the open readings in the sum are final. If the last second of arrival was counted from speculative
+// frames, it first checks whether the store has since confirmed them.
 func (q *State) confirmGuess() bool {
 	o := q.open
 	if o.guessed && o.store.Has(o.cutoff-1, q.Footprint) && !o.store.Misguessed(o.cutoff-1, o.outline.Patches) {
@@ -126,7 +132,8 @@ func (q *State) confirmGuess() bool {
 	return !o.guessed
 }
 
-// openLags reports whether the open readings are counted only up to a cut-off before the given one, and whether the store is to blame.
+// openLags reports whether the open readings are counted only up to a cut-off before the given one, and whether the next step waits
+// for data that the store lacks.
 func (q *State) openLags(cutoff reading.Second) (lags, blocked bool) {
 	o := q.open
 	return o != nil && !o.drained() && (o.lost || o.cutoff < min(cutoff, q.cutoff())), o != nil && o.blocked
@@ -238,7 +245,9 @@ func (s *Step) Parts() [3][2]arrivals.Region {
 // Piles are the readings of a step's parts, for all the queries that count them. Where one is nil, a query reads the store itself.
 type Piles [3]*pane.Pile
 
-// TakeStep takes the step that NextStep has just returned. If the box expires, the query is lost.
+// TakeStep takes the step that NextStep has just returned: it adds to the sum the readings that enter, subtracts those that leave, and
+// settles the leaving second if the window still needs it. It returns how many readings entered. If the box expires, the sum is
+// emptied and the query is lost, which means that it must be Reset.
 func (q *State) TakeStep(step *Step, piles Piles, c *pane.Counter, box *timebox.Box) (entered uint64) {
 	o := q.open
 	parts := step.Parts()
@@ -337,7 +346,9 @@ func (q *State) hasOpen(s reading.Second) bool {
 	return o != nil && s >= o.oldest && s+pane.SettleAge >= o.first && s+1 < o.end
 }
 
-// CheckSparse is called after a step has added some readings. If those are fewer than least, it now and then looks whether so few arrive at all, of any age.
+// CheckSparse finds out whether the query should be closed again. It is called after each step, with the number of readings that
+// entered the sum. If those are fewer than least, many may still be arriving that are too old for the window, so every few seconds it
+// counts all that arrived.
 func (q *State) CheckSparse(entered uint64, least int) {
 	const checkEvery = 10
 	o := q.open

@@ -9,9 +9,10 @@ import (
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
-// Counts have only speeds. But an open query's window can be so thin that one vehicle matters: when a supplier has stopped, or
-// when all that arrives is older than the window. Its first such answer then finds the cohorts of the open readings in the store,
-// and each step keeps them up to date until the window is dense again.
+// The counts of open readings have only speeds, and no cohorts. But an open query's window can become thin, which means that it has so
+// few readings that one vehicle matters: when a supplier has stopped, or when all that arrives is older than the window. Its first
+// thin answer then finds the cohorts of the open readings in the store, and each step keeps them up to date until the window is dense
+// again.
 
 // describeFleet gives an answer the cohorts of the open readings, if its window is thin.
 func (q *State) describeFleet(sum *sketch.Window, a *answer.Answer) {
@@ -33,7 +34,7 @@ func (q *State) describeFleet(sum *sketch.Window, a *answer.Answer) {
 	}
 }
 
-// ReadsAttributes reports whether the piles of an open query's steps should have them.
+// ReadsAttributes reports whether the piles for an open query's steps must be loaded with the readings' attributes.
 func (q *State) ReadsAttributes() bool { return q.Compiled.ReadsAttributes() || q.open.cohorts != nil }
 
 // cohortsOf returns the cohorts of the query's readings in one part of a step. The pile may be nil.

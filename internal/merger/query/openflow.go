@@ -6,7 +6,8 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// The sum does not tell when its open readings were taken. Where punctual readings do not decide a window's flow, it is looked up in the store.
+// An answer says in which seconds its first and last readings were taken (describeFlow). The sum does not tell that of its open
+// readings. So where the panes alone do not decide it, this file looks it up in the store.
 
 // An openExtent says which seconds of a window have open readings.
 type openExtent struct {

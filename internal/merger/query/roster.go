@@ -63,7 +63,8 @@ func ByNeighbourhood(queries []*State) []*State {
 	return r.All()
 }
 
-// A Rota goes round a table's queries in order of key, a few at a time, so that no call takes long however many there are.
+// A Rota is a round-robin cursor over a table's queries, in order of key. It hands out a few at a time, so that no call takes long
+// however many there are.
 type Rota struct{ next uint64 }
 
 // Next returns up to n more of the queries, and whether they end a round. The caller must not change the slice, nor keep it.

@@ -10,6 +10,15 @@
 //   - A filed reading is held in a pane under its own second (filed.go).
 //   - An open reading is held only as an exact count in the window's sum, which is cheaper where many arrive (open.go).
 //   - A second is settled once all its young readings have arrived, and one pane has replaced them.
+//
+// Some other words are used throughout:
+//
+//   - The next window is the oldest that has not been answered. Its cut-off is its end plus the query's wait for delayed readings.
+//   - A query's step is how many seconds share one pane (steps.go). In open.go a Step is something else: one advance of the open
+//     readings by a second of arrival.
+//   - The owner is the territory that answers a query, and the local part is this territory's own.
+//   - A row is a query's definition in the view.
+//   - A bin is given up when the query cannot complete it. Package recorder then makes it again from the frames.
 package query
 
 import (
@@ -32,7 +41,7 @@ import (
 type State struct {
 	// The fields are in the order of how often they are read, since many queries do not fit in the CPU cache.
 
-	// Copies of the row's.
+	// Copies of fields of the query's row.
 	Key             uint64
 	Window, Refresh int
 	Delay           reading.Second
@@ -46,7 +55,7 @@ type State struct {
 	Outgrown bool           // it was finished for lack of memory, and must be Reset
 	done     bool           // no window is left
 
-	wasComplete bool // its last answer
+	wasComplete bool // its last answer was complete
 
 	firstBin   reading.Second
 	firstHeld  reading.Second // the first second that is needed though it is in no window
@@ -60,8 +69,8 @@ type State struct {
 
 	times    *schedule.Schedule
 	open     *open      // nil unless it has counted open readings
-	measures *view.Spec // what its answers state, shared with the queries that ask the same
-	Deadline *int64     // where whoever answers it notes the next
+	measures *view.Spec // the figures that its answers give, shared with the queries that ask for the same
+	Deadline *int64     // where the answerer keeps the deadline of the next window
 	pool     *panePool  // nil unless another query has had the same subject
 
 	// sum is the sum of the panes that a window from kept up to summed counts. Slide moves these to the start and the end of the next window.
@@ -77,8 +86,8 @@ type State struct {
 	Cadence     reading.Second     // for how many seconds it is built at a time: its step, or 1 if that has taken too long
 	Footprint   coverage.Footprint // in this territory
 	Owner       int                // the territory that answers
-	LiveFrom    reading.Second     // the first second that it has not been backfilled for
-	FiledUntil  reading.Second     // before it, the query is not to be opened
+	LiveFrom    reading.Second     // the first second that it gets live, and not by backfill
+	FiledUntil  reading.Second     // before this second the query must file its delayed readings, and is not opened
 	place       uint64
 	loose       reading.Second // if not 0, a second whose step is yet to be condensed
 	lostEnd     reading.Second // the seconds before it are missing for good
@@ -242,7 +251,8 @@ func (q *State) Add(p *Part, s reading.Second, more ...sketch.Pane) {
 	}
 }
 
-// MarkComplete records that all of some seconds' frames has been added, which it had not been before. What was observed of them must be noted too.
+// MarkComplete records that everything in the frames of some seconds has been added to a part, and files their delayed readings. The
+// seconds must not have been complete before, and their facts must be given to Observe too.
 func (q *State) MarkComplete(p *Part, from, to reading.Second) {
 	p.Coverage.Set(from, to, timeline.Missing{})
 	if p.delayed != nil {
@@ -311,12 +321,12 @@ func (q *State) Lacks(s reading.Second) bool { return q.Needs(s) && !q.has(s, s+
 // hasUnknown reports whether nothing is known of some needed second, not even what is missing, in a range.
 func (q *State) hasUnknown(from, to reading.Second) bool { return q.hasUnknownIn(q.Parts, from, to) }
 
-// lacksOwnPart is hasUnknown for this territory alone.
+// lacksOwnPart reports whether the local part knows nothing of some needed second in a range.
 func (q *State) lacksOwnPart(from, to reading.Second) bool {
 	return q.hasUnknownIn(q.Parts[:1], from, to)
 }
 
-// missesOwnPart is lacksOwnPart that also counts the seconds of which it is known what is missing.
+// missesOwnPart reports whether some needed second in a range is not complete in the local part.
 func (q *State) missesOwnPart(from, to reading.Second) bool {
 	return q.hasRunIn(q.Parts[:1], from, to, func(r timeline.Run) bool { return !r.Complete() })
 }
@@ -375,6 +385,8 @@ func (q *State) SkipTo(end reading.Second) {
 	}
 }
 
+// moveEnd moves the next window on to the first that ends at or after a second. It adds the panes that will be dropped to their bins,
+// and files the delayed readings that the new cut-off lets in. It does not slide the sum.
 func (q *State) moveEnd(end reading.Second) {
 	refresh, filedTo := reading.Second(q.Refresh), q.cutoff()
 	step := (end - q.end + refresh - 1) / refresh * refresh

@@ -10,7 +10,8 @@ import (
 //
 // The pane of several seconds is kept under the first second. This is right for any range that no window or bin divides.
 
-// chooseStep is called once. Large areas share tiles that are made for each second, and territories exchange single seconds.
+// chooseStep sets the query's step, once. Only a small area within one territory gets a step of more than a second: large areas share
+// tiles that are made for each second, and territories exchange single seconds.
 func (q *State) chooseStep(territories int) {
 	if territories == 1 && q.Small && q.FirstEnd%reading.Second(q.Refresh) == 0 {
 		q.step = q.Step(q.binLength)

@@ -42,7 +42,8 @@ type Table struct {
 	inView, inCompiled, counted mark // of the queries that it has been given, has begun to compile, and has admitted
 }
 
-// A mark says how far the table has got with the view's queries.
+// A mark says how far one stage of the table has got with the view's queries. The recorder must not report progress for queries that
+// have not reached the last stage, or their frames would be dropped before their first bins were made.
 type mark struct {
 	key      uint64         // the greatest
 	firstBin reading.Second // the earliest of any query whose history is new to the table, or LastSecond
@@ -267,9 +268,11 @@ func (t *Table) Loaded() bool { return t.loaded }
 // Idle reports whether the table has loaded the view's queries, and holds none.
 func (t *Table) Idle() bool { return t.loaded && len(t.admitted) == 0 }
 
-// Progress counts the queries that this territory owns, and how many of them may still be backfilling a range of seconds. Queries that are newer than
-// the table do not count as backfilling, since no other merger has their past either. A query that is known to lack some seconds counts while filling
-// says that more seconds are about to be counted. Each call looks at a bounded number of queries, so the second figure may lag.
+// Progress returns how many queries this territory owns, and how many of them may still be backfilling a range of seconds.
+//
+// Queries that are newer than the table do not count as backfilling, since no other merger has their past either. A query whose
+// missing seconds are known, as from a group that is down, counts only while filling reports that more data is about to be counted.
+// Each call looks at a bounded number of queries, so the second figure may lag.
 func (t *Table) Progress(from, to reading.Second, filling func() bool) (owned, backfilling int) {
 	if !t.loaded {
 		unadmitted := len(t.uncompiled) + t.compiling + len(t.compiled)

@@ -36,7 +36,7 @@ type Config struct {
 	Backfill func(q *query.State, from, to reading.Second)
 }
 
-// A Restorer is one territory's end of both sides.
+// A Restorer copies one territory's windows from the partner, and serves the partner's requests when that is the one that has started.
 type Restorer struct {
 	Config
 	waiting  []need

@@ -72,7 +72,9 @@ func (n *need) runsOf(s *frame.Share) iter.Seq2[past.Key, [2]int] {
 	}
 }
 
-// mayRepeat reports whether a share's reading was saved without a look into lost frames, which a merger may have archived.
+// mayRepeat reports whether reading i of a share may be a second copy. It may if its own second is among those of an epoch that was
+// given up, and it arrived afterwards: the group could not check it against the lost frames, which a merger may have archived before
+// they were lost.
 func (n *need) mayRepeat(s *frame.Share, i int) bool {
 	for _, span := range n.job.givenUp {
 		if i < len(s.Ages) && n.arrival > span.Through {
@@ -117,7 +119,8 @@ func (n *need) appendRows(rows past.Rows, s *frame.Share, start, end int) past.R
 	return rows
 }
 
-// describe notes all that was not normal.
+// describe adds a note for everything unusual about this second of arrival: slots that are missing, lent or unobserved, refusals, and
+// silent feeders.
 func (n *need) describe(notes *past.Notebook) {
 	note := func(f past.Fact) { notes.Add(n.arrival, f) }
 	if n.home != nil {

@@ -56,7 +56,7 @@ func (n *need) Book() (_ fetch.Book, pushdown bool) {
 	return n.job.Book, false
 }
 
-// With noOrders a station may compress frames, but leaves nothing out of them.
+// noOrders is the fetch.Book of a job that needs every reading. A station may then compress frames, but leaves nothing out of them.
 type noOrders struct{}
 
 func (noOrders) Orders([]grid.CellRange) []byte { return nil }

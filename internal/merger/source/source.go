@@ -100,7 +100,8 @@ func (s *Source) Everywhere() *coverage.Territory {
 	return s.everywhere
 }
 
-// Read calls done once, and not before it has returned. The extent must be valid, and its home one of the city's.
+// Read collects the frames of a request, and then calls done with their block: exactly once, and never before Read has returned. The
+// block may end before the request does, because of MaxRows or MaxBytes. The extent must be valid, and its home one of the city's.
 func (s *Source) Read(now node.Now, r Request, done func(node.Now, Result)) {
 	c, footprint := s.View.City, s.Everywhere().Some(r.Home, r.Cells)
 	if r.MaxRows > 0 {
@@ -122,9 +123,9 @@ func (s *Source) Read(now node.Now, r Request, done func(node.Now, Result)) {
 	s.endJobs(func(other *job) bool { return other == j && j.open == 0 })
 }
 
-// bytesOfSecond is about what a job holds for one second of arrival of a home. Any share keeps its whole frame, and an open frame has a share for
-// each cell. In a sparse city those take far more than the readings.
-// It makes no guess at a group that has sent nothing, since each further job would wait for that again.
+// bytesOfSecond is about the memory that a job holds for one second of arrival of a home. Any share keeps its whole frame alive, and a
+// frame may be expanded to a share for each cell, which in a sparse city takes far more than the readings. For a group that has sent
+// nothing it counts no frame. A guess would split the request into several jobs, and each would wait for the silent group again.
 func (s *Source) bytesOfSecond(home city.StationID) int {
 	const copies, perCell = 3, int(unsafe.Sizeof(frame.Share{})) + 16 // the frame, and rows of twice its size
 	return copies*s.Fetcher.SeenFrameBytes(home) + perCell*len(s.everywhere.CellsOf(home))
@@ -164,7 +165,7 @@ func (s *Source) offer(now node.Now, n *need, f *form.Frame) {
 	n.takeEmpty(now, n.coverage.Homeless(&f.Frame))
 }
 
-// FollowHomes asks the groups that the view now names for what is missing.
+// FollowHomes is called when the view's homes of shards have changed. It asks the groups that the view now names for what is missing.
 func (s *Source) FollowHomes(now node.Now) {
 	for _, j := range s.jobs {
 		for n := range j.unmet {
@@ -237,6 +238,8 @@ func (s *Source) endJobs(over func(*job) bool) {
 	})
 }
 
+// unheard returns the stations that may hold a frame which the job lacks, and have not said that they do not. It leaves out stations
+// that are banned or no longer in the view, and seconds that were given up.
 func (s *Source) unheard(j *job) (stations []city.StationID) {
 	for n := range j.unmet {
 		var groups []city.StationID
@@ -256,6 +259,8 @@ func (s *Source) unheard(j *job) (stations []city.StationID) {
 	return stations
 }
 
+// mayCome reports whether some frame that the job lacks may yet be made: a station has said so, or its second still awaits an epoch or
+// its close.
 func (s *Source) mayCome(j *job) bool {
 	for n := range j.unmet {
 		for gap := range n.coverage.Gaps {

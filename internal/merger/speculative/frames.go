@@ -5,6 +5,9 @@
 //
 // None of this decides what is counted. A speculative frame reaches a span only once its group has confirmed
 // it, and precomputed panes are used only if the span has taken every reading that went into them.
+//
+// A group's last readings are those that its writer sends between the speculative frame and the seal, and that it expects the
+// confirmation to add. A confirmation's difference is the readings that it does add.
 package speculative
 
 import (
@@ -23,7 +26,8 @@ type Frames map[city.StationID]checksummed
 type checksummed struct {
 	*form.Frame
 	sum uint64
-	// A writer that has just been replaced may not know it, and sends a frame of the same second as its successor.
+	// rival is the frame that this one replaced, if that was not of an earlier second. A writer that has just been replaced may not know
+	// it, and sends a frame of the same second as its successor. Either may be the one that is confirmed.
 	rival *checksummed
 	last  *lastReadings
 }

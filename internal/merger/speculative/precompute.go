@@ -51,10 +51,10 @@ type precomputed struct {
 	frames            map[*form.Frame]bool // whose last readings may yet be added
 }
 
-// A shareSet finds shares by their cells and slots.
+// A shareSet is a set of shares, indexed by cell and slots. The shares of one cell form a linked list.
 type shareSet struct {
 	shares []frame.Share
-	// For each cell, and each share, one more than the index of the share of that cell that was added before; 0 if there is none.
+	// last has the head of each cell's list, and before the next link of each share. Each is an index in shares plus one, or 0 for none.
 	last, before []int32
 }
 
@@ -118,8 +118,8 @@ func (p *Precomputer) Received(now node.Now, f *form.Frame, untilSeal time.Durat
 	}
 }
 
-// ReceivedLast notes that the last readings of a speculative frame have come. Once all have, they are due to be built.
-// To build only some would make the rest wait for that, and so would a build that begins when the confirmations are coming.
+// ReceivedLast notes that the last readings of a speculative frame have come. Once every shard's have, and the seal is still ahead,
+// their build is due. A build of only some, or one that began after the seal, would hold up the build that the answers wait for.
 func (p *Precomputer) ReceivedLast(now node.Now, f *form.Frame, untilSeal time.Duration) {
 	if c := p.built[f.Second]; c != nil && c.frames[f] && f.Second == p.next.second {
 		p.next.closed += p.countShards(&f.Frame)

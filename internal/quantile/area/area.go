@@ -9,6 +9,13 @@
 // the others contribute folded into a constant. So the cost of a reading does not grow with the
 // number of vertices, and most readings, being in inner cells, are never looked at. A cell that
 // many edges pass through gets an index, in which a point costs a few binary searches unless the edges cross.
+//
+// The package also uses these words:
+//
+//   - A part is one polygon with its holes. The test above is the even-odd rule, and a point's parity is whether its count of edges is
+//     odd.
+//   - A corridor is the area around some lines, such as a road. Its course says which headings run along it at each point (course.go).
+//   - A Selection tests many readings against clips at once, with vector instructions where there are any.
 package area
 
 import (

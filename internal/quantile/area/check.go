@@ -7,6 +7,9 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 )
 
+// This file checks that a polygon's rings make sense: that none crosses itself or another, and that each hole lies in the outline. It
+// finds crossings with a tree of bounding boxes over the edges.
+
 // A workLeft counts down the tests that checking one area may take. Real boundaries need a few for each vertex, but a
 // hostile shape can have every edge near every other.
 type workLeft int

@@ -87,8 +87,9 @@ func (c *Cover) ClipOf(cell grid.Cell) (Clip, bool) {
 	return Clip{}, false
 }
 
-// Within returns a clip that will do for the points of a box within a cell. It reports whether the area may have some of those,
-// and whether it has all. The clip's terms are kept in a buffer, which may be reused.
+// Within narrows a cell's clip to the points of a box in that cell, by leaving out the parts whose edges miss the box. It reports
+// whether the area may have some of those points, and whether it has all. The clip's terms are kept in buffer, and are valid until
+// that is used again.
 func (c *Cover) Within(cell grid.Cell, box grid.Box, buffer *Clip) (_ Clip, some, all bool) {
 	whole, clipped := c.ClipOf(cell)
 	if !clipped {

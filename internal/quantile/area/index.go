@@ -103,7 +103,8 @@ func rasterBytes(terms int) int { return 1 << (2 * rasterBits(terms)) }
 // treeBytes is the most that the trees of a clip may take. They take more only if most edges cross, and are then no faster than the terms.
 func treeBytes(terms int) int { return (terms + 4) * (320 + 32*bits.Len(uint(terms))) }
 
-// build reports false if its time ran out.
+// build makes the index of a clip, and reports false if its time ran out. If the trees would be too large it leaves the index without
+// a raster, which records that the cell is to have none.
 func (in *index) build(c Clip, box *timebox.Box) bool {
 	in.corner = c.corner()
 	in.terms = len(c.terms)

@@ -14,8 +14,8 @@ type Match struct {
 	classes uint16 // a bit for each; 0 only in the zero Match, which takes all readings without looking
 	least   uint16 // 1 if a reading needs a heading
 
-	// A heading h counts only if h-first is at most span, in 16 bits. It counts wherever the reading is if the
-	// same holds for the sure range. For those between the two, the course decides.
+	// A heading h can count only if h-first is at most span, in 16-bit arithmetic. It counts anywhere in the cell if the same holds for
+	// sureFirst and sureSpan. For a heading that passes only the first test, the course decides by the reading's position.
 	first, span         uint16
 	sureFirst, sureSpan uint16
 	course              *Course
@@ -49,7 +49,8 @@ func (m *Match) maybe(a reading.Attributes) uint32 {
 	return uint32(m.classes) >> a.Class() & 1 &^ outside
 }
 
-// counts decides on a reading for which maybe is 1.
+// counts reports whether a reading for which maybe returned 1 does count. It asks the course if the heading is not among the sure
+// ones.
 func (m *Match) counts(a reading.Attributes, x, y uint16, box *timebox.Box) bool {
 	h := a.Heading()
 	return uint16(h)-m.sureFirst <= m.sureSpan || box.Spend(m.bend.Steps()) && m.course.Headings(m.bend, x, y).Has(h)

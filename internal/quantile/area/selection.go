@@ -76,7 +76,8 @@ func (s *Selection) AddJudged(c Clip, share *frame.Share, first, end int, f *rea
 	}
 }
 
-// byTags is AddJudged for a filter with tags. The vector instructions know only classes, so one class marks the readings that get the verdict.
+// byTags is AddJudged for a filter with tags. The vector code tests only classes and headings. So byTags judges each reading itself,
+// makes a copy of the attributes in which those with the wanted verdict have one class, and selects that class.
 func (s *Selection) byTags(c Clip, share *frame.Share, first, end int, f *reading.Filter, course *Course, bend *Bend, v reading.Verdict, headless bool) {
 	const mark = reading.Car
 	list := frame.Share{Speeds: share.Speeds[first:end], X: share.X[first:end], Y: share.Y[first:end]}
@@ -128,7 +129,8 @@ func (s *Selection) add(c Clip, share *frame.Share, first, end int, f *reading.F
 	}
 }
 
-// Ordinals are 1, 2, 3 and so on. Given to a Selection in place of speeds, they tell which points it takes.
+// Ordinals are 1, 2, 3 and so on. A Selection returns only speeds. A caller that must know which readings were taken passes ordinals
+// in place of the speeds, and gets back their indexes plus one.
 var Ordinals = func() (list [2048]reading.Speed) {
 	for i := range list {
 		list[i] = reading.Speed(i + 1)
@@ -150,7 +152,8 @@ func (j *job) withoutAttributes() {
 	j.match, j.attributes = Match{}, (*reading.Attributes)(j.x)
 }
 
-// useIndex applies the index of a job's clip, if it has one. It leaves the job a clip and at least one speed, which select the same readings.
+// useIndex selects a job's readings by its clip's index, if there is one. It then rewrites the job so that running it gives the same
+// result at little cost: the selected speeds with a clip that takes all, or one speed with a clip that takes none.
 func (s *Selection) useIndex(j *job) {
 	n := len(j.speeds)
 	in := j.clip.indexFor(n, s.Box)

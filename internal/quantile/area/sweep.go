@@ -65,10 +65,11 @@ func Cost(g *grid.Grid, a Area) int {
 	return cost
 }
 
-// A sweep goes along each row from west to east. For the points of a cell, an edge that is wholly
-// to the west adds a crossing between its two ends' latitudes, which is to say that it flips the
-// parity from each end northwards. Where two such edges meet, their flips cancel. So few flips
-// are left at any cell, and in a cell that no edge touches only those at the bottom of the row.
+// A sweep builds a Cover by a scan-line pass along each row of cells, from west to east.
+//
+// For the points of a cell, an edge that lies wholly to the west adds a crossing between the latitudes of its two ends. That is the
+// same as flipping the parity from each end northwards. Where two such edges meet, their flips cancel. So few flips are left at any
+// cell, and in a cell that no edge touches only those at the bottom of the row.
 type sweep struct {
 	Cover
 	parts  []uint32 // by edge

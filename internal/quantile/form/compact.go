@@ -9,10 +9,10 @@ import (
 	"github.com/gridline/gridline/internal/quantile/rangecode"
 )
 
-// A compact share is the tree of its faces' nodes with their counts, its sorted speeds, and the face of each moving
-// reading. The stopped readings are what is then left of each face's count, so they cost nothing more.
+// A compact share is encoded as three things: the k-d tree of its faces' nodes, with each face's count; its sorted speeds; and the
+// face of each moving reading. The stopped readings are what is then left of each face's count, so they cost nothing more.
 
-// faceModels are by the depth in the tree.
+// faceModels are the range coder's adaptive models for a tree of faces. Most have one model for each depth.
 type faceModels struct {
 	occupied     rangecode.Bit
 	needsCohorts [2]rangecode.Bit // by whether the face before does

@@ -7,8 +7,8 @@ import (
 	"github.com/gridline/gridline/internal/model/frame"
 )
 
-// Delayed readings travel exact in every form. They are spread over many seconds, so a pane for each would be no smaller.
-// A packed frame that has any is preceded by delayedMark, a length, and a compressed frame of those readings alone.
+// Delayed readings are sent exactly in every form. They are spread over many seconds, so a pane for each second would be no smaller. A
+// packed frame that has any is preceded by delayedMark, a length, and a compressed frame of those readings alone.
 const delayedMark = 0xf4
 
 // packDelayed returns the delayed readings in the form in which they precede a packed frame. It compresses them itself unless compressed is given.

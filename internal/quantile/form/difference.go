@@ -9,6 +9,9 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
+// A speculative frame is sent before its second's seal. The confirmation then carries only the difference: the readings that were
+// added since. This file makes such a difference at the station, and adds it to the frame at the merger.
+
 // Difference returns a plain frame of the punctual readings that were added between two states of
 // a plain frame. It reports false if anything else has changed but what was observed.
 func Difference(earlier, later []byte) ([]byte, bool) {
@@ -79,7 +82,8 @@ func (f *Frame) With(more *Frame) *Frame {
 	return sum
 }
 
-// include leaves the part valid only for the queries for which some added readings are valid too.
+// include is called when the readings of another part have been added to this one. It leaves the part valid only for the queries that
+// could use both.
 func (p *Part) include(added *Part) {
 	switch {
 	case !p.Reduced():

@@ -15,4 +15,12 @@
 // that the order did not foresee. So a stale order can cost a fetch, but never cause a wrong answer.
 //
 // Old frames are packed in the same way, by orders that come with the fetch.
+//
+// The package uses these words:
+//
+//   - A part is one home's shares in a packed frame. It is reduced if only some queries can use it.
+//   - A row is the cell and slots of a share or transfer.
+//   - A signature says in which clips of a cell a point lies. A face is the readings with one signature, and a reading's label is the
+//     index of its face.
+//   - A trend and an urn predict the next value for the range coder (package rangecode).
 package form

@@ -12,6 +12,9 @@ import (
 	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
+// This file divides a cell's readings into faces, and finds for each face a point that stands for all its readings. The point is the
+// middle of a node in a k-d tree of the cell. A shallow node takes few bits to name, so the search goes from the root down.
+
 // A node is a box in the k-d tree that halves a cell again and again, across x and y in turn. It stands for the point at its middle.
 type node struct {
 	x, y  uint16 // its south-west corner, in 65536ths of the cell

@@ -48,7 +48,7 @@ type Query struct {
 	Epsilon float64        `cbor:"1,keyasint"`
 	Filter  reading.Filter `cbor:"2,keyasint,omitzero"`
 	Area    []byte         `cbor:"3,keyasint"`           // trimmed to the order's rectangle
-	Course  []byte         `cbor:"4,keyasint,omitempty"` // likewise
+	Course  []byte         `cbor:"4,keyasint,omitempty"` // trimmed in the same way
 	Against bool           `cbor:"5,keyasint,omitempty"`
 }
 

@@ -81,7 +81,8 @@ type encoder struct {
 	tagPlaces map[reading.Tag]uint64 // from 1, in the order of their first use
 }
 
-// Pack returns a plain frame in the given form. For a frame that is invalid, it leaves the refusal to the merger.
+// Pack returns a plain frame in the given form, or merely compressed if it cannot be packed. An invalid frame is passed on too, and
+// left for the merger to refuse.
 func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte {
 	if form == view.Plain {
 		return compress(plain)
@@ -114,7 +115,8 @@ func (p *Packer) AppendCells(dst, compressed []byte, cells []grid.CellRange, for
 	return all, len(plain)
 }
 
-// pack returns nil if a frame cannot be packed. Delayed, unless it is empty, is a compressed frame of the delayed readings, which plain then lacks.
+// pack returns a frame in the compact form or as panes, or nil if it cannot be packed. delayed, unless it is empty, is a compressed
+// frame of the delayed readings, which plain then lacks.
 func (p *Packer) pack(plain, delayed []byte, form view.Form, errorBudget float64) []byte {
 	if p.gaveUp {
 		return nil
@@ -210,7 +212,7 @@ func (e *encoder) part(p *Packer, b *batch, form view.Form, errorBudget float64)
 		last = s.Cell
 	}
 	kind, readings := b.choose(p, form, errorBudget)
-	// Old frames are made into panes to save work, which sending them as they are then does better.
+	// A fetch asks for panes to save work. If making them takes too long, sending the frames as they are saves more.
 	p.gaveUp = p.forFetch && form == view.Panes && b.box.Expired()
 	if p.gaveUp {
 		return
@@ -251,8 +253,8 @@ func (b *batch) choose(p *Packer, form view.Form, errorBudget float64) (Kind, fu
 	return Exact, func(e *encoder) { e.exact(b) }
 }
 
-// reduce makes the smallest kind that the form allows, which is useless if the batch's time runs out.
-// To save time it does not make a kind that is sure, or very likely, to be the larger.
+// reduce returns the smallest kind of part that the form allows, and a function that encodes it. The result is useless if the batch's
+// time runs out. To save time it does not make a kind that is sure, or very likely, to be the larger.
 func (b *batch) reduce(p *Packer, form view.Form, errorBudget float64) (Kind, func(*encoder)) {
 	panes := sync.OnceValue(func() []sketch.Pane { return b.panes(errorBudget) })
 	faces := sync.OnceValue(func() []division { return b.faces(&p.city.Grid) })
@@ -317,8 +319,8 @@ func (e *encoder) speeds(ascending []reading.Speed) (stopped int) {
 	return stopped
 }
 
-// attributes encodes what is needed of a share's: the stated headings and classes, and the cohorts.
-// If the share has faces, each reading has a label, and only those in some faces need their cohorts.
+// attributes encodes a share's headings and classes, if stated is set, and its cohorts. If the share has faces, labels gives each
+// reading's face, and only the readings of faces that need cohorts get them.
 func (e *encoder) attributes(column []reading.Attributes, stated bool, faces []face, labels []uint32) {
 	stated = stated && slices.ContainsFunc(column, func(a reading.Attributes) bool { return a.With(reading.NoCohort) != 0 })
 	if e.Bit(&e.flag, stated) {

@@ -24,7 +24,7 @@ type Packer struct {
 	city     *city.City
 	homes    map[city.StationID]*home
 	forFetch bool // its orders came with a fetch, and serve only that
-	gaveUp   bool // on that fetch
+	gaveUp   bool // making that fetch's panes took too long, so its other frames are not packed
 	work     time.Duration
 
 	plain []byte // for AppendCells
@@ -38,7 +38,7 @@ type home struct {
 	strictest float64
 	unknown   int            // keys of the order for which no query was sent
 	used      reading.Second // the newest second that was packed by it
-	restUntil reading.Second // it is not followed before this second, since that took too long
+	restUntil reading.Second // the order is not followed before this second, since following it took too long
 }
 
 type query struct {

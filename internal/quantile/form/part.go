@@ -52,8 +52,8 @@ type Summary struct {
 // Reduced reports whether there are queries that cannot use the part.
 func (p *Part) Reduced() bool { return p.Kind == Compact || p.Kind == Sketched }
 
-// Use returns what a query must count besides the part's shares, or false if it cannot use the
-// part at all. The caller says whether the query needs all of the home's readings.
+// Use reports whether a query can use the part, and returns the pane that the query must count besides the part's shares. That pane is
+// empty unless the part is Sketched. needsAll says that the query counts all of the home's readings, and so need not be listed.
 func (p *Part) Use(key uint64, epsilon float64, needsAll bool) (_ sketch.Pane, ok bool) {
 	if needsAll {
 		return p.Whole, p.Kind != Sketched || p.Strictest < NoBound && p.Whole.Within(epsilon)

@@ -2,7 +2,8 @@ package form
 
 import "math/bits"
 
-// An urn counts each face's readings that are still to come, which is how likely the next reading is to be of that face.
+// An urn models drawing without replacement. It counts each face's readings that are still to be coded, which gives the range coder
+// the exact probability that the next reading is of that face.
 type urn struct {
 	counts []uint32
 	sums   []uint32 // a Fenwick tree of the counts, from index 1

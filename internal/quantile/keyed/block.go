@@ -210,7 +210,7 @@ func (s *Sum) appendRounded(b []byte, unit uint64) []byte {
 	return b
 }
 
-// A record is where one lies in its piece.
+// A record locates one segment's encoded sketch: the segment's offset in its piece, the index of its source, and its bytes there.
 type record struct{ offset, source, start, end uint32 }
 
 // appendRecords lists a piece's records, as far as they are well formed.
@@ -298,7 +298,8 @@ func (s *Summer) addRecord(record []byte, step reading.Second) {
 	}
 }
 
-// longEntry has the bits of an entry's first byte which say that more bytes follow. Few have any, so the loops below take the others by themselves.
+// longEntry masks the bits of an entry's first byte that say that more bytes follow. Few entries have more, so the loops below decode
+// the others inline.
 const longEntry = 0x81
 
 // entryAt returns the entry at an index, and the index after it.

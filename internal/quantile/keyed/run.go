@@ -3,6 +3,9 @@
 // Readings are first staged in a Run, at four bytes each. A Summer adds up runs and blocks, one piece of table.PieceSegments segments at a time,
 // and its sums either become rows or are rounded into a Block. Runs and blocks are immutable, so any goroutine may sum any piece.
 // The sketches are those of package sketch in another encoding, and docs/error.md proves their bound.
+//
+// A segment is a piece of road. A run here is not sorted by speed, and a block is not a past.Block. A record is one segment's sketch
+// in a block.
 package keyed
 
 import (
@@ -110,7 +113,7 @@ func (s *Stager) Add(segment uint32, speed reading.Speed, cohort reading.Cohort,
 	s.readings = append(s.readings, staged(segment<<offsetShift|uint32(speed)<<speedShift|uint32(mark)<<markShift|uint32(cohort)))
 }
 
-// Run returns the readings, and empties the stager.
+// Run returns the readings as a run, by a counting sort on their pieces, and empties the stager.
 func (s *Stager) Run() *Run {
 	if len(s.readings) == 0 {
 		return new(Run)

@@ -49,7 +49,8 @@ func (s *sectored) fill(p *pyramid, workers int) {
 	})
 }
 
-// copy is a counting sort.
+// copy fills the sectored share from the shares of one cell, by a counting sort on the sector. Sector 0 has the readings without a
+// heading.
 func (s *sectoredShare) copy(shares []frame.Share) {
 	var next [reading.NumSectors]uint32
 	for i := range shares {

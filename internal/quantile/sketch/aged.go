@@ -32,7 +32,8 @@ type Readings struct {
 	Cohorts  *reading.Cohorts // nil for none
 }
 
-// AppendReadings adds a pane of some readings, which must not be empty. The builder must be.
+// AppendReadings appends a pane of some readings. There must be at least one reading, if only an unjudged one, and the builder must be
+// empty.
 func (a Aged) AppendReadings(age reading.Second, b *Builder, r Readings, epsilon float64, weight reading.Weight) Aged {
 	count := len(r.Moving) + r.Stopped
 	if count == 0 || count > leastListed {
@@ -74,7 +75,7 @@ func (a Aged) All(yield func(reading.Second, Pane) bool) {
 	}
 }
 
-// first returns no pane if the list is cut short.
+// first returns the list's first pane with its age, and the rest of the list. The pane is nil if the list is cut short.
 func (a Aged) first() (age reading.Second, pane []byte, rest Aged) {
 	if len(a) > 2 && a[0]|a[1] < 0x80 && 2+int(a[1]) <= len(a) {
 		return reading.Second(a[0]), a[2 : 2+a[1]], a[2+a[1]:]

@@ -25,8 +25,8 @@ type Counts struct {
 // fewCounts readings take as long to add to a window one by one as by speed.
 const fewCounts = 1000
 
-// A Tally is the exact counts by speed of up to MostTallied readings, as far as the end of a block.
-// Adding one waits mostly for memory, so its counts are short.
+// A Tally is the exact number of readings at each speed, for up to MostTallied readings. Its length is a whole number of blocks.
+// Adding one waits mostly for memory, so its counts have only 16 bits.
 type Tally []uint16
 
 // MostTallied is how many readings a tally can have.
@@ -48,7 +48,7 @@ func (t Tally) AddSpeeds(list []reading.Speed) {
 	}
 }
 
-// Add counts the readings of another tally that is no longer.
+// Add counts the readings of another tally, which must not be longer than t.
 func (t Tally) Add(other Tally) { addTallies(t[:len(other)], other) }
 
 func addTallyPortable[T counter](to []T, from []uint16) {
@@ -104,6 +104,7 @@ func (c *Counts) AllowUpTo(fastest reading.Speed) {
 	}
 }
 
+// spill changes from the list of few readings to counts by speed, unless it has done so already.
 func (c *Counts) spill() {
 	if c.blocks == 0 {
 		c.blocks = c.limit

@@ -58,7 +58,8 @@ func (l *list) subtract(speeds []reading.Speed) {
 	*l = all
 }
 
-// atDistance returns the speed at which the sum of the speeds reaches a rank.
+// atDistance is the lookup of a rank when readings weigh by distance: it returns the speed at which the running sum of the speeds
+// reaches the rank.
 func (l list) atDistance(rank uint64) reading.Speed {
 	for _, block := range [...]int{128, 16, 1} {
 		for ; len(l) > block; l = l[block:] {

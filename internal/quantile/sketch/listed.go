@@ -25,7 +25,8 @@ const (
 
 const leastListed = 96
 
-// MostListed returns up to how many moving readings a listing is worth its memory, beside a pane that is rounded to a bound.
+// MostListed returns the most moving readings that a listing should have. With more, a pane that is rounded to epsilon saves enough
+// memory to be worth making.
 func MostListed(epsilon float64) int {
 	const most = 512
 	return int(max(leastListed, min(1.25/epsilon, most)))
@@ -107,7 +108,8 @@ func (l *listing) summary() summary {
 	return summary{Totals: l.totals(), least: uint64(least), greatest: uint64(greatest)}
 }
 
-// List is Pane or PaneByDistance without any error, if no more than most of the readings move. Otherwise it reports false, and changes nothing.
+// List returns a listing of all that was added, and empties the builder. If more than most readings are moving, or some have been
+// counted by speed already, it reports false and changes nothing.
 func (b *Builder) List(most int, weight reading.Weight) (Pane, bool) {
 	n := len(b.unsorted)
 	for i := 0; i < len(b.runs) && n <= most; i++ {
@@ -131,7 +133,7 @@ func (b *Builder) List(most int, weight reading.Weight) (Pane, bool) {
 	return l.encode(), true
 }
 
-// Join is Merge, but it keeps few readings as a list if they all came so.
+// Join is Merge, except that the result is an exact listing if all the panes are listings and have few readings together.
 func Join(epsilon float64, panes ...Pane) Pane {
 	b := builders.Get().(*Builder)
 	defer builders.Put(b)

@@ -297,6 +297,7 @@ func addEntries[T counter](counts *[speeds]T, c *contents) {
 
 // Entries are read without copying, like the columns of a frame.
 
+// entries returns encoded entries as a slice, without copying them.
 func entries[T light | heavy | huge | uint64 | reading.Speed](b []byte) []T {
 	if len(b) == 0 {
 		return nil

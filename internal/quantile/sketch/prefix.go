@@ -39,7 +39,8 @@ func (p Pane) Cohorts() []byte {
 	return x.cohorts
 }
 
-// With returns a pane that has no prefix with some unjudged readings, and with its readings' cohorts, which may be nil.
+// With returns the pane with a prefix of some unjudged readings and of its readings' cohorts, which may be nil. The pane must have no
+// prefix yet.
 func (p Pane) With(unjudged reading.Unjudged, cohorts *reading.Cohorts) Pane {
 	if unjudged == (reading.Unjudged{}) && cohorts == nil {
 		return p
@@ -82,7 +83,7 @@ func (s *Prefixes) take(p Pane) Pane {
 	return rest
 }
 
-// withPrefixesOf returns a pane that has no prefix with the sum of some others' prefixes.
+// withPrefixesOf returns the pane, which must have no prefix, with the sum of some other panes' prefixes.
 func (p Pane) withPrefixesOf(panes []Pane) Pane {
 	for i := range panes {
 		if panes[i].hasPrefix() {

@@ -153,6 +153,7 @@ func countQuarters(counts *[speeds]uint32, run []reading.Speed, weight uint32) [
 	return run[4*n:]
 }
 
+// countTies counts a sorted run with long stretches of equal speeds. It finds the end of each stretch by an exponential search.
 func countTies(counts *[speeds]uint32, run []reading.Speed, weight uint32) {
 	for len(run) > 0 {
 		limit := 1

@@ -21,7 +21,7 @@ type Series struct {
 	bytes  int            // of the chunks' buffers
 	panes  int32
 
-	hadBlank bool // a pane whose readings were all unjudged
+	hadBlank bool // some pane has had only unjudged readings, so Extent must look at the panes' counts
 }
 
 // A chunk is the panes of some seconds, in order. No byte of it is written twice, so the panes that it returns need not be copies.
@@ -50,7 +50,7 @@ const (
 
 func (c *chunk) end() reading.Second { return c.first + reading.Second(c.last) + 1 }
 
-// record returns the one at an offset, and the offset of the next.
+// record returns the second and the pane of the record at an offset, and the offset of the next record.
 func (c *chunk) record(at int) (reading.Second, Pane, int) {
 	if c.kind == lone {
 		return c.first, paneAt(c.buffer), len(c.buffer)
@@ -80,7 +80,8 @@ func (c *chunk) put(s reading.Second, p Pane) bool {
 	return true
 }
 
-// Packable reports whether a series that may pack the pane keeps only a copy of it.
+// Packable reports whether the pane is small enough for Series.Set to copy it into a chunk, if packing is allowed. Otherwise the
+// series keeps the pane's own memory.
 func (p Pane) Packable() bool { return p.Size() <= mostPacked }
 
 func newChunk(s reading.Second, p Pane, kind chunkKind) chunk {

@@ -14,6 +14,16 @@
 // A Builder collects one query's readings of one second and compresses them into a Pane, whose slack is at most epsilon
 // times its readings. A Window is a sum of panes, so the same holds for it, however long it is. docs/error.md has the
 // proofs.
+//
+// The package uses these words:
+//
+//   - A reading is stopped, or standing, if its speed is 0, and otherwise moving.
+//   - To round a sketch is to round its F to multiples of a unit. That leaves fewer entries, and adds half a unit of slack.
+//   - An entry is a speed with a weight. Light, heavy and huge entries differ only in how many bytes they take.
+//   - A listing is a pane of so few readings that it just lists their speeds, without error.
+//   - A run is a sorted list of speeds, from which a Builder may sample.
+//   - A block is 64 consecutive speeds, whose weights a table also keeps summed.
+//   - A prefix is the optional start of a pane, with its counts of unjudged readings and its cohorts.
 package sketch
 
 import "github.com/gridline/gridline/internal/model/reading"

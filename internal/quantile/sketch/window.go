@@ -31,7 +31,7 @@ type Window struct {
 
 	fullest    uint64 // no block of the table has more weight
 	unlisted   int32  // how many of the panes are not listings
-	byDistance bool   // as the listings are
+	byDistance bool   // the listings that it has had weigh by distance
 }
 
 // Add counts a pane's readings.
