@@ -1,6 +1,6 @@
 # A usual load that does not fit
 
-This goes on from [one quota](one-quota.md#with-hubs). **A cluster that starts overloaded now mostly recovers. The aim of saving 90% of what the cores could, with answers in 1 s, is still missed.**
+This goes on from [one quota](one-quota.md#with-hubs). **A cluster that starts overloaded now mostly recovers, but with a late feed only about half of the time. The aim of saving 90% of what the cores could, with answers in 1 s, is still missed.**
 
 ## The problem
 
@@ -22,6 +22,20 @@ We logged each station's rounds, and took profiles.
 
 The halved load grows again by 2% a round while no core is ever idle, since then another program may be what fills them. Otherwise it falls back.
 Without that fall, it crept up in a model of one station, which then relapsed every 20 to 50 s.
+
+## Results
+
+These are runs of 45 s at about twice the capacity. Each run of the code before ran beside one of the code after, and the two changed cores from pair to pair.
+The last two of each row are of 15da432e, which also has [the senders' changes](nation.md#upkeep), and sheds other vehicles' delayed readings in each second.
+
+| | before | after |
+|---|---|---|
+| `city` at 2.8 M: saved in the last 10 s, M a second | 0.01, 0.02, 0.02, 0.02 | 0.03, 0.77, 0.90, 0.66, 0.77 |
+| the median answer of the last 5 s | never, in all four | never; 1.1, 0.7, 1.1 and 1.5 s |
+| `feeds` at 1.4 M: that median | never, in all four | 4.6 s, never, 1.2 s, 4.1 s, never |
+| fences in such a run | 7 to 27 | 0 or 1 |
+
+So where it recovers, `city` saves 45 to 60% of what the cores could. Only one run had ended in time for its report: none of its 278 checked answers was wrong, and 96% of its windows were complete.
 
 ## What it costs
 
@@ -70,4 +84,4 @@ Our first guess was that hubs shed too little. But the busiest was 5 s behind wh
 
 `feeds --surge --station-cores 0.1 --stations 24 --queries 300` still fails while its surge lasts. One station's load rises fifty times, to about five times what its tenth of a core can save.
 What it has taken before it sheds then times out, and to keep those readings for later is a sixth of the busiest stations' CPU. One round took 10 s.
-In one pair of runs, answers were complete again by second 45 with these changes and not without. In two further runs of 36 s they were not.
+In one pair of runs, answers were complete again by second 45 with these changes and not without. In four further runs, of 36 and 60 s, they were not.

@@ -20,3 +20,5 @@ But stations were unhealthy for over 20 s after faults had healed, which several
 **Test.** `TestStationsThatAreHealthyAfterSeveralRestartsStaySo` in internal/lab/sim is expected to fail.
 
 **How it ended.** Health is that of the present seats. `TestStationsStayHealthyFromAMinuteAfterSeveralRestarts` holds that the moves end.
+
+At 15da432e, seed 6200295 of `TestThePromisesHoldThroughAnyFaults` fails for this. A station is added beside partitions, and one group's seats move three times, 7 s apart. The last new member is still copying 20.25 s after the healing, where 20 are allowed.
