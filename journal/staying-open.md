@@ -34,7 +34,10 @@ The run without new queries had met a stall, and its profile had filing at 10% o
 | Several open ranges, so that an area opens again at once | It removes the case, but the proof, the bins and the copies for a partner all assume one range. Not built. |
 | Never close | A street that was flooded once would keep a share of the store and its steps for good. |
 
-**What is left.** Readings that come back ten to twelve minutes after they stopped are still filed, for up to two minutes.
+**What is left.** `feeds --seconds 120` still slowed from its second 50 on those ten cores, which its senders and other work shared: a p99 of 2.9 s, and acknowledgements after 104 s. Its mergers took 2.9 cores, against 3.9 in a like run before, and its stations 3.8.
+We take that for a plain lack of cores, but did not profile it.
+
+Readings that come back ten to twelve minutes after they stopped are still filed, for up to two minutes.
 
 ## The answers of the stall itself
 
