@@ -19,8 +19,11 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// Queries are summed a chunk at a time, to bound memory. A chunk has at most chunkQueries queries, and at most
-// chunkSteps long steps in all, unless a single query has more. A long step is one whose bins need not come in a row, since they are of several days or of a clock hour.
+// Queries are summed a chunk at a time, to bound memory. A chunk has at most chunkQueries queries, and at most chunkSteps long steps
+// in all, unless a single query has more.
+//
+// A step is long if its bins are not read one after another: it spans several days, or is an hour of the clock over many days. Its
+// total must then be kept until all its bins have been read, while a short step is answered and freed at once.
 const chunkQueries, chunkSteps = 256, 2048
 
 // workerBytes is enough for the files of a large city's day that one goroutine has open, if that day is compacted by the hour.
@@ -41,10 +44,10 @@ type Answer struct {
 
 	CutoffMS        int64 // when it is complete
 	StandingUnknown bool  // some of its bins do not say how many readings stood still
-	UnjudgedUnknown bool  // or how many the query's filter could not judge
+	UnjudgedUnknown bool  // some do not say how many the query's filter could not judge
 
 	Suspended  bool // it is incomplete, and bins of it were given up while its query was suspended
-	MostInStop int  // how many readings the bins that one vehicle's stop can reach have, at most
+	MostInStop int  // the most readings in any bins that one vehicle's stop can reach
 
 	lackingFrom reading.Second // as in wholeBins, if the step lacks only additions
 }
@@ -194,7 +197,8 @@ type pass struct {
 	open        bool // short has terms
 }
 
-// run reads the bins in place of any sums that have gone since they were listed, or are damaged. That takes a place in a semaphore.
+// run reads one source. If its sums are damaged, or have gone since they were listed, it reads the bins instead, from the first query
+// that the sums did not serve. Reading bins takes much memory, so it needs a place in the semaphore readingBins.
 func (p *pass) run(ctx context.Context, s source, readingBins chan struct{}) (err error) {
 	want := selection{from: p.period.from, to: p.period.to, generations: p.generations, forAnswers: true, memory: &p.memory}
 	if s.sums != nil {

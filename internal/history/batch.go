@@ -13,13 +13,20 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
+// This file stores a batch: some bins of one day, which the import command has counted for several queries.
+//
+// A bin may be built up by several imports. Each import's share of it is a part, and the bin's manifest lists its parts. A batch says,
+// for each manifest that the command has read, which parts to keep beside its own. If the store has other manifests by now, the batch
+// is refused with ErrChanged, and the command reads them again.
+
 // MaxBatchRows bounds the memory that a batch takes: it has a row for each of its bins and queries.
 const MaxBatchRows = 100_000
 
 // FromArchive is in place of the manifest of a bin that counts all the archive's imported readings.
 const FromArchive = "archive"
 
-// A fragment is an imported bin that is known to lack readings. It awaits an addition that cannot come, so readers take it as missing.
+// fragment reports whether an imported bin is known to lack readings. Such a bin names its own start as its next addition, which can
+// never come, so readers take the bin as missing.
 func (b *Bin) fragment() bool { return b.NextArrivalMS == b.StartMS }
 
 // ErrChanged is the refusal of a batch that was made for other manifests than its bins have now.
@@ -76,7 +83,8 @@ type ImportedBin struct {
 	ImportedMS int64
 }
 
-// ImportedBins returns a query's, in a span within one day, by their starts.
+// ImportedBins returns a query's imported bins in a span within one day, by their starts. It leaves out fragments, and bins whose
+// manifest is lost.
 func (h *History) ImportedBins(ctx context.Context, q *view.Query, from, to reading.Second) (map[reading.Second]ImportedBin, error) {
 	var rows []Bin
 	files, err := h.files(ctx, from/day*day)
@@ -129,12 +137,12 @@ func (h *History) ImportBatch(ctx context.Context, batch *api.Batch, to *Destina
 	return recorded, bytes + w.bytes, err
 }
 
-// A merging makes the rows of a batch.
+// A merging makes the rows of one batch, from the batch and from the stored bins that it adds to.
 type merging struct {
 	*History
 	to       *Destination
 	stored   map[key]*Bin
-	old, new map[string]manifest // by the name of the old; the new one of the bins that keep no part is under ""
+	old, new map[string]manifest // both by the old manifest's name; bins that keep no earlier part are under ""
 	bins     []Bin               // until the new manifests are written, they name the old
 }
 

@@ -47,7 +47,7 @@ func (b *Binner) Tally() *pane.Tally[Row] { return pane.NewTally(b.Survey, b.Bin
 // Binning gives each reading its row.
 func (b *Binner) Binning() pane.Binning[Row] { return RowBinning(b.length) }
 
-// RowBinning does so in a city whose bins have some length.
+// RowBinning is Binner.Binning for a city whose bins have some length.
 func RowBinning(length reading.Second) pane.Binning[Row] {
 	b := &Binner{length: length}
 	return pane.Binning[Row]{Of: b.RowOf, SameUntil: func(arrival reading.Second) reading.Second { return arrival/length*length + length }}

@@ -58,7 +58,8 @@ func (h *History) listDays(ctx context.Context, parent string, from, to reading.
 	return days, err
 }
 
-// listBins lists the days that overlap a span. As files does, it believes only a listing that shows nothing new.
+// listBins lists the folders of the days that overlap a span. A listing that runs during a compaction may miss files (see listWhole),
+// so it lists everything twice, and lists again each day in which the two differ.
 func (h *History) listBins(ctx context.Context, from, to reading.Second) (map[reading.Second][]store.Entry, error) {
 	first, err := h.listDays(ctx, h.Cluster, from, to)
 	if err != nil {
@@ -145,7 +146,8 @@ func (c *catalog) digest(days timeRange) uint64 {
 	return hash.Sum64()
 }
 
-// current returns, in order, the files of sums that were made from just the bins that some days have now. It is nil unless they are all there.
+// current returns, in order, the files of sums that were made from exactly the files of bins that some days have now. It returns nil
+// unless they cover every generation.
 func (c *catalog) current(u unit, days timeRange) (files []sumFile) {
 	digest, next := c.digest(days), uint64(0)
 	for _, f := range c.sums[days.from] {

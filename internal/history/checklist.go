@@ -36,7 +36,8 @@ func NewChecklist(c *city.City, arrivals []reading.Second) *Checklist {
 	return l
 }
 
-// Expect adds a query by its first key. It has the bins from firstBin on, and no rows that arrive from an end on.
+// Expect adds a query, by its first key, and marks as absent all rows that it should have: those of the bins from firstBin on that
+// arrive before end.
 func (l *Checklist) Expect(firstKey uint64, firstBin, end reading.Second) *Absent {
 	a := &Absent{l, make([]uint64, (l.places[len(l.arrivals)]+63)/64)}
 	for i := 0; i < len(l.arrivals) && l.arrivals[i] < end; i++ {
@@ -74,7 +75,8 @@ func (h *History) TickOff(ctx context.Context, l *Checklist) error {
 	return nil
 }
 
-// tickOff also takes off the rows that a stored row leads past, since no reader asks for them.
+// tickOff takes a stored row off the list. It also takes off the rows between that one and the next addition that it names, since no
+// reader asks for them.
 func (l *Checklist) tickOff(b *Bin) {
 	a := l.absent[b.Generation]
 	if a == nil {

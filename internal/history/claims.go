@@ -11,14 +11,19 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Of two imported copies of a row, the copy with the later date stands. An import that adds to a row copies what the row has, so it must have
-// read every import that succeeded with an earlier date. The store has no locks, and a gateway may stop at any point. So, as in Paxos:
+// This file keeps concurrent imports from losing each other's readings.
+//
+// Each imported row has a date, its ImportedMS, and of two copies the later one counts. An import that adds to a row copies what the
+// row has, so it must have read every import that succeeded with an earlier date. The store has no locks, and a gateway may stop at
+// any point. So, as in Paxos:
 //
 //   - An import takes a date after the dates of all the rows and claims that it finds.
-//   - An import that adds to rows stores a claim of that date, then checks that the rows are as it read them, and only then writes its own.
+//   - An import that adds to rows stores a claim of that date, then checks that the rows are as it read them, and only then writes its
+//     own.
 //   - Any import succeeds only if, after writing, it finds no other claim or row that is as late. Otherwise it must be repeated.
 //
-// The rows of an import that fails may stand, since they lack nothing that has succeeded. A claim holds nobody up.
+// The rows of an import that fails may stand, since they lack nothing that has succeeded. A claim that is left behind blocks nobody:
+// the next import just takes a later date.
 const (
 	claimsFolder = "_claims"
 	claimName    = "s%d-%d_g%d-%d_%d_%x" // an empty file: its seconds, generations, date, and a random number
@@ -116,8 +121,9 @@ func (a *attempt) checkLatest(ctx context.Context, written []string) error {
 	return err
 }
 
-// eachRival visits the claims and rows of the attempt's bins that are dated no earlier, and that it does
-// not know yet. The claims go first, since a claim is removed once its rows are written.
+// eachRival visits the claims and rows of other imports into the attempt's bins, if they are dated no earlier than the attempt and it
+// has not seen them yet. mayAdd says that the rival may have copied earlier rows. The claims must be listed first: a claim is removed
+// once its rows are written, so in this order one of the two is always found.
 func (a *attempt) eachRival(ctx context.Context, visit func(dateMS int64, mayAdd bool)) error {
 	claims, err := a.Store.List(ctx, a.claimsOf(a.rows.from))
 	if err != nil {

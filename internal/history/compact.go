@@ -15,9 +15,9 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Compact merges the files that end in each past hour, and then those of each day that is final, so that a query's bins come to lie in one file
-// a day. It leaves alone what has ended or was written after the time settled, and removes what ended before the time expired,
-// as far as confirmExpiry allows.
+// Compact merges the files that end in each past hour, and then those of each day that can get no more additions, so that a query's
+// bins come to lie in one file a day. It leaves alone what has ended or was written after the time settled. It removes the days that
+// ended before the time expired, as far as confirmExpiry allows.
 //
 // Two nodes may compact at once. That wastes work, and leaves copies for the next time.
 func (h *History) Compact(ctx context.Context, settled, expired time.Time) error {
@@ -33,7 +33,8 @@ func (h *History) Compact(ctx context.Context, settled, expired time.Time) error
 	return errors.Join(append(failures, h.compactDefinitions(ctx, settled), h.expireRest(ctx, expired), h.expireTombstones(ctx, settled))...)
 }
 
-// expireRest removes what is kept beside the bins. That is left to the rounds that tend all days, since a bucket charges for each look.
+// expireRest removes the expired definitions and notes of suspension. Only a call that covers all days does that, since a bucket
+// charges for each listing.
 func (h *History) expireRest(ctx context.Context, expired time.Time) error {
 	if h.TendFrom != 0 || expired.Unix() < int64(day) {
 		return nil
@@ -88,7 +89,8 @@ func (h *History) compactDay(ctx context.Context, midnight reading.Second, entri
 	return err
 }
 
-// mergeSound merges the given files, leaving out damaged ones. Damaged files stay, since readers must know which bins they may have replaced.
+// mergeSound merges the given files. If some are damaged it merges the others, and returns the damage. Damaged files stay: one may
+// hold the copy that replaced an imported row, and readers must know not to trust the older copy.
 func (h *History) mergeSound(ctx context.Context, files []file) error {
 	damage := h.replace(ctx, files, nil)
 	if !errors.Is(damage, errDamaged) {

@@ -121,7 +121,8 @@ func (c *cursor) fill() (err error) {
 	return err
 }
 
-// groupIsWanted reports whether the next row group can have a selected bin.
+// groupIsWanted reports whether the next row group can have a selected bin, going by the least and greatest values that the footer has
+// for its columns.
 func (c *cursor) groupIsWanted() bool {
 	groups, want := c.parquet.RowGroups(), c.want
 	first, last := bounds(groups[c.group], generationColumn)

@@ -24,10 +24,11 @@ func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, 
 	return cmp.Or(err, failure)
 }
 
-// answerAtBestCutoffs is Answer without the reasons.
+// answerAtBestCutoffs is Answer without the field Suspended.
 //
-// A step that lacks only additions from after its end was whole until their bin of arrival. If the period is partial, such a step
-// is read again with that earlier cut-off, so that a lost addition does not hide its whole bin.
+// A step may lack only additions that should have arrived after its end. It is then complete as of an earlier cut-off: the start of
+// the first addition that it lacks. If the request allows partial answers, such a step is read again with that cut-off, so that one
+// lost addition does not hide its whole bin.
 func (h *History) answerAtBestCutoffs(ctx context.Context, queries []*view.Query, p *Period, emit func(*Answer)) error {
 	var mu sync.Mutex
 	again, putOff := *p, map[place]bool{}
@@ -51,7 +52,8 @@ func (h *History) answerAtBestCutoffs(ctx context.Context, queries []*view.Query
 	})
 }
 
-// reads reports false for a span without any step that is to be read again.
+// reads reports whether a span must be read. In the first pass every span must. In the second, only those with a step that is read
+// again.
 func (p *Period) reads(s timeRange) bool {
 	for step := range p.earlier {
 		if start, end := p.Span(step); start < s.to && s.from < end {

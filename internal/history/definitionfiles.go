@@ -67,7 +67,8 @@ func partOf(data []byte) part { return part{Size: uint32(len(data)), Sum: crc32.
 
 func (e *entry) bytes() int64 { return int64(e.Row.Size) + int64(e.Description.Size) }
 
-// A definition is the best of a query's entries. Each may be nil but the newest.
+// A definition is the entries that count for one query: its newest entry, and the newest that have its row and its description. row
+// and description may be nil.
 type definition struct{ newest, row, description *entry }
 
 func compareEntries(a, b entry) int {
@@ -119,8 +120,9 @@ func (h *History) listDefinitions(ctx context.Context) (files []*definitionsFile
 	return files, err
 }
 
-// withIndex calls use with the entries of the files that may have any of some first generations, which are in order. With nil it reads all files.
-// If it is to keep only those, the rest take no memory. It starts again whenever a compaction has removed a file meanwhile.
+// withIndex calls use with the entries of the files that may have any of some first generations, which are in order. With nil it reads
+// all files. If only is set, it keeps no entries of other generations, which saves memory. If a compaction has removed a file
+// meanwhile it starts again, so use may be called several times.
 func (h *History) withIndex(ctx context.Context, generations []uint64, only bool, use func(*index) error) error {
 	want := selection{generations: generations}
 	const mostTries = 20
@@ -148,7 +150,8 @@ func (h *History) withWholeIndex(ctx context.Context, use func(*index) error) er
 	return h.withIndex(ctx, nil, false, use)
 }
 
-// readIndex passes over a damaged file, so its standing queries are defined again.
+// readIndex adds a file's entries to an index. It logs a damaged file and adds nothing of it, so the standing queries that it had are
+// defined again.
 func (h *History) readIndex(ctx context.Context, f *definitionsFile, x *index) error {
 	var entries []entry
 	data := make([]byte, max(0, min(f.indexBytes, f.Size)))

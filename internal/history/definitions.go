@@ -119,7 +119,8 @@ func (h *History) AddDefinitions(ctx context.Context, all []Definition) error {
 	})
 }
 
-// takesOverFrom reports whether the query has got its history from the one that wrote an entry, which may have had another id or min_count.
+// takesOverFrom reports whether the query continues the history of an earlier query that wrote an entry. Its own row must then be
+// stored too, since the earlier query may have had another id or min_count.
 func (d *Definition) takesOverFrom(e *entry) bool {
 	return d.Query.Continues.Key != 0 && e.Last < d.Query.Key && (e.Last < d.Query.FirstKey() || e.IDHash != hashOfID(d.Query.ID))
 }
@@ -136,7 +137,8 @@ func (d *Definition) description() []byte {
 	return text
 }
 
-// describe leaves out the area's coordinates, which can be a megabyte. Without the query's request, it has what decides the answers.
+// describe returns a query's description, without the area's coordinates, which can take a megabyte. If the query lacks the request
+// that created it, as in a merger's view, the description has only the fields that decide the answers.
 func describe(q *view.Query) *Deleted {
 	d := &Deleted{BBox: area.Bounds(q.Area).Degrees()}
 	d.Registered, _ = control.RegisteredOf(q, area.Digest(q.Area))
@@ -173,7 +175,8 @@ func describe(q *view.Query) *Deleted {
 // Both must be no older than its call.
 type Census func(context.Context) (withRows map[uint64]bool, ms int64, _ error)
 
-// NoteGone gives the present as the time of deletion to the queries that are gone without one, as after the store was put back to a backup.
+// NoteGone marks as deleted now the queries that the store takes to be standing, but that the coordinators no longer have. That
+// happens when the store is put back to a backup from before their deletion.
 func (h *History) NoteGone(ctx context.Context, census Census) error {
 	var gone []uint64
 	err := h.withWholeIndex(ctx, func(x *index) error {

@@ -16,9 +16,11 @@ import (
 // A timeRange is the seconds from `from` up to, but not including, `to`.
 type timeRange struct{ from, to reading.Second }
 
-// confirmExpiry moves the time of expiry back to where the store agrees, since that time comes from a clock, and the store is the only copy.
-// A day goes only when the bins of later days cover as long as bins are kept, and a day more. Only bins that were observed count,
-// since the time that a clock has skipped gets bins too, from the archive.
+// confirmExpiry returns the time before which days may be removed, which is expired or earlier.
+//
+// The time expired comes from a clock, and a clock that jumps ahead would delete the only copy of the history. So the store must
+// agree: a day goes only when the bins of later days cover as long as bins are kept, and a day more. Only observed bins count, since
+// the time that a clock has skipped gets bins too, from the archive.
 func (h *History) confirmExpiry(ctx context.Context, days map[reading.Second][]store.Entry, settled, expired time.Time) (time.Time, error) {
 	midnights := slices.Sorted(maps.Keys(days))
 	needed := (reading.Second(settled.Unix()-expired.Unix())+day/2)/day*day + day

@@ -31,7 +31,7 @@ type file struct {
 	from, to    reading.Second
 	first, last uint64 // generations
 	hash        uint64
-	aside       bool
+	aside       bool // it has an asideName
 }
 
 func nameFormat(aside bool) string {
@@ -46,7 +46,8 @@ func (f *file) covers(b *Bin) bool {
 	return f.from <= b.Start() && b.Start() < f.to && f.first <= b.Generation && b.Generation <= f.last
 }
 
-// endsBefore reports whether one of the file's rows is of a time that an earlier cluster has handed over.
+// endsBefore reports whether a row of the file does not count, because the file is an earlier cluster's and the row ends after that
+// cluster's history does.
 func (f *file) endsBefore(b *Bin) bool {
 	return f.Until != 0 && b.Start()+reading.Second(b.Seconds) > reading.Second(f.Until)
 }

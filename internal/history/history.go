@@ -16,6 +16,19 @@
 // Answers for long steps come from sums of hours, days and months, which are a cache of the bins (see Sum).
 //
 // A file of bins is Parquet with one row for each bin or addition, in order of query and time. docs/reference/formats.md describes the layout.
+//
+// The package uses these words:
+//
+//   - A generation here is nearly always a query's first, under which its bins stay through all its changes.
+//   - A row is a bin or one of its additions. Its bin of arrival is the bin in which its readings arrived. (In definitions.go and
+//     release.go, a query's row is its entry in the coordinators' view.)
+//   - A recorded bin was made by the cluster from its own readings. An imported one was made from a user's files, or backfilled from
+//     the archive.
+//   - A step is the bins that one answer covers, such as an hour of a week (period.go). It is not a standing query's step.
+//   - A term is one thing that an answer adds up: a row, or a stored sum (term.go).
+//   - A note is a file that an import stores beside its bins (notes.go), and a tombstone marks a history that a user is removing
+//     (removal.go).
+//   - A time called settled is a little before now. Maintenance leaves newer files alone, since they may still be in use.
 package history
 
 import (
@@ -39,7 +52,7 @@ type History struct {
 
 	MaxBytes int             // that one call of Answer or ImportBatch may take; 0 for no limit
 	Standing map[uint64]bool // the first generations of the queries that exist, whose bins go only when they expire
-	Masked   Masked          // their bins are not answered with, but stay where they are, since a mask can be undone
+	Masked   Masked          // bins of these seconds are left out of answers, but stay in the store, since a mask can be lifted
 
 	// Upgrade, if set, brings each row that is read up to date. It may change no key.
 	Upgrade func(*Bin)
@@ -47,7 +60,8 @@ type History struct {
 	GrowsFor reading.Second // how long after its end a bin can get additions
 	TendFrom reading.Second // Compact and Sum pass over the days that end by then
 
-	// FirstUnreleased, unless 0, is the earliest end of the deleted queries that still have a row, from which nodes may yet write. No later tombstone expires.
+	// FirstUnreleased, unless 0, is the earliest end of the deleted queries that the coordinators still list. Nodes may yet write bins of
+	// those queries, so no tombstone that was written after it may expire.
 	FirstUnreleased reading.Second
 
 	segments *segmentReader // if set, answers are made of its rows
@@ -105,7 +119,8 @@ func (b *Bin) clone() *Bin {
 // unknownStanding marks a bin that was recorded before standing readings were counted.
 const unknownStanding = -1
 
-// Observe gives the bin, which has its length, the facts about its seconds. Their unit is one second of the whole area.
+// Observe sets the bin's observed share, refusals and silent stations from the facts about its seconds. The bin's Seconds must be set.
+// The facts are in seconds of the whole area.
 func (b *Bin) Observe(f observation.Facts) {
 	b.Observed, b.Refused, b.SavedInCells, b.Shed = f.Observed(float64(b.Seconds)), f.Refused, f.Saved, f.Shed
 	for _, id := range f.Silent {
@@ -202,7 +217,8 @@ func (k key) compare(other key) int {
 	return cmp.Or(cmp.Compare(k.startMS, other.startMS), cmp.Compare(k.arrivalMS, other.arrivalMS))
 }
 
-// compareBins orders bins by key, and puts the best copy first: the latest import that replaces a recorded one, or else that, or else the latest import.
+// compareBins orders rows by key, and among copies of one row puts the one that counts first. In order of preference, that is the
+// latest import that replaces a recorded row, then the recorded row, and then the latest other import.
 func compareBins(a, b *Bin) int {
 	if order := a.key().compare(b.key()); order != 0 {
 		return order
@@ -219,7 +235,8 @@ func (b *Bin) reach() int64 {
 	return b.NextArrivalMS
 }
 
-// fullness decides between recorded rows that differ, which 0.9.0 could store. A row whose next addition arrives a second after its start is never whole.
+// fullness ranks recorded copies of a row that differ, which 0.9.0 could store: the copy with more readings wins. A copy whose next
+// addition is due one second after its start can never be whole, and ranks last.
 func (b *Bin) fullness() uint64 {
 	if b.ImportedMS != 0 || b.NextArrivalMS == (b.Start()+1).Millis() {
 		return 0

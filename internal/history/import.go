@@ -69,7 +69,8 @@ type Destination struct {
 	Token      string // empty for the root, which may make any number of files
 }
 
-// Import stores the bins that answers would use. It returns the others, which the cluster has recorded or can still record, and the bytes that it has stored.
+// Import stores imported bins, except where the cluster has recorded the bin itself or still can. It returns the bins that it has left
+// out for that reason, and the bytes that it has stored.
 func (h *History) Import(ctx context.Context, bins []Bin, to *Destination) (recorded []Bin, bytes int, err error) {
 	if bins, recorded, err = h.unrecorded(ctx, bins, to, true); err != nil {
 		return nil, 0, err
@@ -87,8 +88,11 @@ func ImportResult(recorded []Bin) api.ImportResult {
 	return result
 }
 
-// unrecorded divides imported bins as Import does. It reuses their slice.
-// Only bins that are said to be whole can replace recorded ones, since nothing shows whether others have the same vehicles.
+// unrecorded divides imported bins into those to store and those that must give way to the cluster's own. wanted reuses the slice of
+// bins.
+//
+// whole says that the import has all the readings of its bins. Only then may it replace a recorded bin that has lost an addition,
+// since nothing shows whether a lesser import has the same vehicles as that bin.
 func (h *History) unrecorded(ctx context.Context, bins []Bin, d *Destination, whole bool) (wanted, recorded []Bin, err error) {
 	firstBins, inStore := map[uint64]reading.Second{}, map[key]*recordedBin{}
 	for _, q := range d.Queries {
@@ -155,8 +159,8 @@ func (r *recordedBin) has(arrivalMS int64) bool {
 	return slices.ContainsFunc(r.rows, func(row recordedRow) bool { return row.arrivalMS == arrivalMS })
 }
 
-// yieldsTo reports whether an imported bin may take its place. It must lack an addition that the cluster can no longer make,
-// and the import must be a whole bin, with no fewer readings than were recorded.
+// yieldsTo reports whether an imported bin may replace the recorded one. The recorded bin must lack an addition that the cluster can
+// no longer make, and the imported one must be whole, with no fewer readings than were recorded.
 func (r *recordedBin) yieldsTo(imported *Bin, retained reading.Second) bool {
 	var count uint64
 	lost := false
@@ -181,7 +185,8 @@ var ErrTooManyFiles = errors.New("one of these days has too many files")
 
 const mostDates = 20
 
-// writeImport is writeDated for a token.
+// writeImport is writeDated that also limits the files that one token may make, and retries with a later date if the rows depend on no
+// others.
 //
 // The hashes in the names of a token's files all begin alike, so every gateway can count those that have not been compacted yet.
 func (h *History) writeImport(ctx context.Context, bins []Bin, token string, unchanged func() error) (*writer, error) {

@@ -28,7 +28,7 @@ func (m Masked) overlaps(from, to reading.Second) bool {
 	return slices.ContainsFunc(m, func(s view.SecondRange) bool { return from <= s.Through && s.From < to })
 }
 
-// has spares an imported bin, since that is how masked time is replaced.
+// has reports whether a bin is masked. A bin that a user has imported never is, since importing is how masked time is replaced.
 func (m Masked) has(b *Bin) bool {
 	return m.hides(b.ImportedMS, b.Start(), b.Start()+reading.Second(b.Seconds))
 }
@@ -37,7 +37,7 @@ func (m Masked) hides(importedMS int64, from, to reading.Second) bool {
 	return (importedMS == 0 || importedMS == Backfilled) && m.overlaps(from, to)
 }
 
-// leaveOut returns a function that calls take with all other bins.
+// leaveOut returns a function that passes on to take the bins that are not masked.
 func (m Masked) leaveOut(take func(*Bin)) func(*Bin) {
 	return func(b *Bin) {
 		if !m.has(b) {

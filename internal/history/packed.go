@@ -44,8 +44,8 @@ func (b *Bin) Pack(to []byte) []byte {
 	return to
 }
 
-// Lack says how many readings an imported bin lacks if it has observed nothing, since its share cannot tell that.
-// The number is packed in place of the share, negated.
+// Lack records how many readings an imported bin is known to lack, for a bin that has none. Its observed share is then 0, which cannot
+// tell the number. Pack stores the number in place of the share, negated.
 func (b *Bin) Lack(readings uint64) { b.lacking = readings }
 
 // ErrMalformed is the refusal of a batch that the command would not have made.
@@ -108,7 +108,7 @@ func (b *Bin) pane() (sketch.Pane, error) {
 	return p.With(unjudged, &cohorts), err
 }
 
-// cohorts decodes the bin's, and reports whether they can be of its readings.
+// cohorts decodes the bin's cohorts, and reports whether they agree with its count.
 func (b *Bin) cohorts() (c reading.Cohorts, ok bool) {
 	ok = c.AddEncoded(b.Cohorts) && !slices.ContainsFunc(c[:], func(m reading.Moments) bool { return m.Count > b.Count })
 	return c, ok && c.Total().Count <= b.Count

@@ -28,10 +28,10 @@ type Period struct {
 	selected            []int // how many bins each step has
 
 	times     schedule.Schedule
-	open      reading.Second // the oldest that is not sealed
+	open      reading.Second // the oldest second that is not sealed
 	writtenMS int64          // the rows that had arrived by then should be in the store
 
-	earlier map[int]reading.Second // if set, only these steps are read, and this is their arrivedBefore
+	earlier map[int]reading.Second // if set, only these steps are read, each with this value as its arrivedBefore
 }
 
 // A FieldError says what is wrong with one field of a request.
@@ -161,8 +161,9 @@ func (p *Period) arrivedBefore(step int) reading.Second {
 	return p.times.RecentEnd(end, p.writtenMS) / p.bin * p.bin
 }
 
-// additionsBeforeMS returns the time before which a step counts the additions.
-// A city without a late_s may have an earlier cluster's. Its cut-offs never move on, so its bins need them all, and an answer states the cut-off of the last.
+// additionsBeforeMS returns the time before which an addition must have arrived for a step to count it. A city without late_s makes no
+// additions, but may have those of an earlier cluster whose history it continues. Its own cut-offs would never reach them, so it
+// counts them all, and an answer states the cut-off of the last.
 func (p *Period) additionsBeforeMS(step int) int64 {
 	if p.times.Late() == 0 && p.earlier == nil {
 		return math.MaxInt64

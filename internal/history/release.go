@@ -9,13 +9,15 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// A Releaser finds the deleted queries whose rows the coordinators no longer need to keep. Every gateway runs one, and they agree on nothing.
+// A Releaser finds the deleted queries whose rows the coordinators no longer need to keep: those whose definitions and last bins are
+// in the store. Several Releasers may run at once without agreeing on anything.
 type Releaser struct {
-	defined map[string]bool // by row, so that one which waits for its bins is not stored again and again
+	defined map[string]bool // by row id: the definitions that it has stored, so that a query which waits for its bins is not stored again and again
 	idle    progress        // of the last view in which there was nothing to do
 }
 
-// While both of these stay, no row has come or been finished. So a node with a million rows need not look at each every second.
+// progress summarizes a view. While neither field changes, no deleted query has been added or finished, so a node with a million of
+// them need not look at each every second.
 type progress struct {
 	rows     int
 	recorded reading.Second

@@ -21,8 +21,9 @@ const (
 
 // Remove removes all the bins of a deleted query. Its definition goes last, so a removal that was cut short can be repeated.
 //
-// Another node may have read those bins already, to write them to a new file. So a tombstone comes first, and whoever rewrites
-// files looks for tombstones afterwards. Either it finds this one, or its file is there in time to be found here.
+// A compaction may have read those bins already, and be about to write them to a new file. So Remove first writes a tombstone, and
+// whoever writes files looks for tombstones afterwards. Either the writer finds the tombstone and purges its own file, or its file is
+// there in time for Remove to find it.
 func (h *History) Remove(ctx context.Context, d *Deleted) error {
 	if err := h.Store.Write(ctx, path.Join(h.Cluster, tombstoneFolder, fmt.Sprintf(tombstoneName, d.FirstGeneration)), []byte(d.ID)); err != nil {
 		return err
@@ -92,7 +93,8 @@ func (h *History) purge(ctx context.Context, midnight reading.Second) error {
 	return nil
 }
 
-// PurgeWritten is for whoever has just written bins of deleted queries, by generation. A user may have removed their history meanwhile.
+// PurgeWritten must be called after writing bins of deleted queries, with the bins' starts by generation. If a user has removed such a
+// query's history meanwhile, it removes the new bins and the definition again.
 func (h *History) PurgeWritten(ctx context.Context, starts map[uint64][]reading.Second) error {
 	removed, err := h.Tombstones(ctx)
 	own, midnights := *h, map[reading.Second]bool{}
@@ -139,7 +141,8 @@ func (h *History) finishRemovals(ctx context.Context, notesBefore time.Time) err
 	return h.forget(ctx, removed)
 }
 
-// expireDeleted removes the definitions of the queries whose last bins have expired. A deletion's date is only a clock's word, so a definition stays while there is a bin of it.
+// expireDeleted removes the definitions of deleted queries whose last bins have expired. The date of a deletion comes from a clock,
+// which may have been wrong, so a definition stays for as long as the store has any bin of it.
 func (h *History) expireDeleted(ctx context.Context, expired time.Time) error {
 	old := map[uint64]bool{} // by first generation
 	err := h.withWholeIndex(ctx, func(x *index) error {

@@ -50,7 +50,7 @@ func (s *selection) has(b *Bin) bool {
 	return s.from <= b.Start() && b.Start() < s.to && s.hasAny(b.Generation, b.Generation) && (!s.recorded || b.ImportedMS == 0 || b.Replaces != 0) && b.ImportedMS >= s.since
 }
 
-// mostListings is how often a day's files are listed for one reading of them, while compactions keep replacing them.
+// mostListings is how often one read may list a day's files again, while compactions keep replacing them.
 const mostListings = 10
 
 // Recorded calls visit at least once for each row that the cluster has recorded, or that replaces one, of the bins that start in a span.
@@ -124,7 +124,8 @@ func (h *History) read(ctx context.Context, midnight reading.Second, files []fil
 	}
 }
 
-// merge visits the best copy of each selected bin in some files, in order. A bin is valid only during its visit.
+// merge visits the best copy of each selected row in some files, in order of key. It is a k-way merge with a heap of cursors. A row is
+// valid only during its visit. With skipDamaged it logs a damaged file and goes on without the rest of it.
 func (h *History) merge(ctx context.Context, files []file, want *selection, skipDamaged bool, visit func(*Bin) error) error {
 	var open cursors
 	var damaged []file

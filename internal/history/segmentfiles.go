@@ -14,12 +14,13 @@ import (
 	"github.com/gridline/gridline/internal/model/table"
 )
 
-// A network query has a bin for each segment. Those are not rows of the Parquet files, but lie in files of their own in the same folders.
-// Such a file has all that arrived in some bins: the bins themselves, and the additions to earlier ones (segmentformat.go).
-// It may lack segments, which are another territory's or were near a missing station. The package's three rules hold for each segment.
+// A network query has a bin for each segment. Those are not rows of the Parquet files, but lie in files of their own in the same
+// folders. Such a file has all that arrived in some bins: the bins themselves, and the additions to earlier ones (segmentformat.go).
+// It may lack segments that are another territory's, or were near a missing station. The package's three rules hold for each segment.
 //
-// A name has the query's first generation, the seconds of arrival within the day, how long before those its oldest bin begins, the territory
-// that made it, its Extent and a hash. DuckDB passes over it for its end, and pandas for the underscore.
+// A file's name has the query's first generation, the seconds of arrival within the day, how long before those its oldest bin begins,
+// the territory that made it, its Extent and a hash. DuckDB skips the file because of its extension, and pandas because of the
+// underscore.
 const segmentFileName = "_n%d_s%05d-%05d_o%d_l%d-t%d-of%d_%c_%016x.segments"
 
 // An Extent says how many of its territory's segments a file has. The letters are stored.

@@ -24,7 +24,8 @@ type Screening struct {
 	Stored, Selected int
 }
 
-// A mark is what the screen has seen of one segment in one bin: two flags, and a count that stops at mostMarked.
+// A mark is what the screen has seen of one segment in one bin: whether the bin is stored, whether some record of it was slow, and a
+// count of readings that stops at mostMarked.
 type mark uint8
 
 const (
@@ -32,8 +33,8 @@ const (
 	mostMarked            = isSlow - 1
 )
 
-// ScreenSlow finds the steps in which some segments of a network query may have a least count, and a mean by time that is below their own speed.
-// It takes a byte for each segment and bin. The period is not grouped by hour.
+// ScreenSlow finds the steps in which each of some segments of a network query may be slow: it may have at least leastCount readings,
+// and a mean by time under its element of below. It takes a byte for each segment and bin. The period must not be grouped by hour.
 func (h *History) ScreenSlow(ctx context.Context, q *view.Query, below []answer.Mean, leastCount int, numbers SegmentNumbers, p *Period) (*Screening, error) {
 	s := &screen{History: h, query: q, period: p, numbers: numbers, below: below, asked: map[string][]int32{}}
 	for listings := 1; ; listings++ {

@@ -146,7 +146,8 @@ func (h *History) sumSegmentsOfDay(ctx context.Context, c *catalog, midnight rea
 	})
 }
 
-// damage returns the damage of any file. Sums would not notice if a damaged file were put back from a backup, so no sums are made without that file.
+// damage returns the error of any damaged file. No sums may be made then. They would lack the file's bins, and would still pass for
+// current after the file was put back from a backup, since its name would be the same.
 func (s *segmentRows) damage() (err error) {
 	for _, f := range s.files {
 		err = cmp.Or(err, f.damage)

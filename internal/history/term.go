@@ -61,10 +61,11 @@ func (w *wholeBins) add(other *wholeBins) {
 // earlierOf takes 0 for never.
 func earlierOf(a, b reading.Second) reading.Second { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
-// A chain makes terms of rows that come in order, so that a bin's additions follow it.
+// A chain follows each bin through its additions, given rows in order of key. It holds a bin's rows back until the last one has come,
+// so that a bin with a missing addition adds no readings to an answer.
 type chain struct {
-	awaited key               // the addition that the last bin needs next, or else its last
-	facts   observation.Facts // of that bin
+	awaited key               // the addition that the current bin needs next; once the bin is whole, its last addition
+	facts   observation.Facts // of the current bin
 	held    []term            // copies of its rows so far
 	term    term
 }
@@ -116,7 +117,8 @@ func (c *chain) awaits(b *Bin) bool {
 	return len(c.held) > 0 && b.Generation == c.awaited.generation && b.StartMS == c.awaited.startMS && b.ArrivalMS <= c.awaited.arrivalMS
 }
 
-// endBin must be called after the last row too. A bin that still awaits an addition adds no readings, but only says so.
+// endBin ends the current bin. If that still awaits an addition, it visits one term without readings, which records what the bin
+// lacks. It must also be called after the last row.
 func (c *chain) endBin(visit func(*term)) {
 	if len(c.held) > 0 {
 		visit(&term{origin: c.held[0].origin, wholeBins: wholeBins{unfinished: 1, lackingFrom: reading.SecondOf(c.awaited.arrivalMS)}})

@@ -95,7 +95,8 @@ func (w *writer) finish(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// With the names in the hash, no file can take the name of one that it stems from, and be removed in that one's place.
+	// The hash includes the names of the files that this one replaces. Otherwise it could get the same name as one of them, and be
+	// removed with it.
 	hash := xxhash.Sum64(data) ^ xxhash.Sum64String(w.replaced)
 	if w.mark != 0 {
 		hash = w.mark<<markShift | hash%(1<<markShift)

@@ -10,6 +10,16 @@
 // Small files wait in one folder until their hour is over, and are then merged into the folder of their day.
 // The files of the days never overlap, so any program that reads them all counts each reading once, if it leaves out the rows that are marked may_repeat.
 // docs/reference/formats.md describes the layout.
+//
+// The package uses these words:
+//
+//   - An extent is a home and a range of seconds of arrival.
+//   - A piece is one of the small files that mergers write. A file of a day is staged while it overlaps a file that it is to replace,
+//     and then published under a name that other programs read (files.go).
+//   - A file's rank says whose readings count where files differ: an import's over the cluster's, and a whole file's over one that
+//     lacks frames.
+//   - To settle an hour is to merge its pieces into published files that do not overlap (settle.go).
+//   - A note says what a file lacks, or what else was unusual in some of its seconds.
 package archive
 
 import (
@@ -32,8 +42,9 @@ type Archive struct {
 // Folder is the archive's folder within the cluster's. Programs that read the bins beside it pass over a name like this.
 const Folder = store.ArchiveFolder
 
-// Write adds a piece: a block of all of a home's cells, up to the next multiple of the city's ArchivePiece. A piece that lacks frames counts only
-// where no other file has its seconds. The stations may have dropped the frames just because another merger had written the piece.
+// Write adds a piece: a block of all of a home's cells, up to the next multiple of the city's ArchivePiece. A block that lacks frames
+// gets a lower rank, so that it counts only where no other file has its seconds. The stations may have dropped those frames just
+// because another merger had written the piece whole.
 func (a *Archive) Write(ctx context.Context, b *past.Block) error {
 	r := recorded
 	if !b.Complete() {
@@ -54,7 +65,8 @@ func (a *Archive) write(ctx context.Context, f file, b *past.Block) error {
 	return a.Store.Write(ctx, f.path, data)
 }
 
-// WriteUnlessThere is Write, but does nothing if any file has some of the block's seconds, since that may lack less.
+// WriteUnlessThere is Write for a block that lacks frames. It does nothing if any file has some of the block's seconds, since that
+// file may lack less.
 func (a *Archive) WriteUnlessThere(ctx context.Context, b *past.Block) error {
 	l, err := a.List(ctx)
 	if err != nil {

@@ -16,8 +16,9 @@ import (
 // fileBytes is the size at which an hour goes on in another file. It bounds the memory of a compaction.
 const fileBytes = 32 << 20
 
-// Compact merges the pieces of the hours that end by a second of arrival, before which no piece is still to come but of the homes that are behind.
-// Any gateway that does so, at the same time or after a crash, makes the same files. One hour that fails holds up no other.
+// Compact merges the pieces of the hours that end by the second of arrival complete. No piece before that second may be still to come,
+// except from the homes that are listed as behind, whose later hours it skips. Any gateway that does this, at the same time or after a
+// crash, makes the same files. One hour that fails holds up no other.
 func (a *Archive) Compact(ctx context.Context, complete reading.Second, behind ...view.GroupBehind) error {
 	pieces, err := a.listAndSweep(ctx, a.recentFolder())
 	if err != nil {

@@ -7,8 +7,8 @@ import (
 	"unsafe"
 )
 
-// Within one cell and hour every column fits in 16 bits. The Parquet library would unpack its differences into 32 or 64 bits,
-// and add them up in another pass. Doing both at once, in 16 bits, is several times as fast. See journal/archive.md.
+// Within one cell and hour every column fits in 16 bits. The Parquet library would unpack its differences into 32 or 64 bits, and add
+// them up in another pass. This file does both at once, in 16 bits, which is several times as fast.
 
 // A deltaBlock is a part of a page in Parquet's DELTA_BINARY_PACKED, in the sizes that the library writes.
 type deltaBlock struct {

@@ -16,7 +16,8 @@ import (
 	"github.com/gridline/gridline/internal/model/schedule"
 )
 
-// A record is a row of a file. Packed differences leave nothing for a compressor to find, so there is none.
+// A record is a row of a file. Its columns are delta-encoded and bit-packed, which leaves nothing for a compressor to find, so files
+// are not compressed.
 type record struct {
 	Second  int64 `parquet:"second,delta"`
 	Lon     int32 `parquet:"lon_e7,delta"`
@@ -69,8 +70,9 @@ const (
 	maxTileBits, tileRows = 4, 512
 )
 
-// An encoder makes a file. Its rows are in order of cell and tag, then in a busy cell of quarter, their heading's sector and tile, and then of their own second.
-// So one direction of a street is in few row groups, and neighbouring rows differ little in place, heading and time.
+// An encoder makes a file. It orders the rows by cell and tag. Within a busy cell it orders them by quarter of the cell, sector of
+// heading and small tile, and last by their own second. So one direction of a street lies in few row groups, and neighbouring rows
+// differ little in place, heading and time.
 type encoder struct {
 	city    *city.City
 	index   index
@@ -174,7 +176,8 @@ func (e *encoder) tileScales(tileBits int) (perX, perY uint64) {
 	return uint64(1) << (32 + tileBits) / uint64(e.city.Grid.Width), uint64(1) << (32 + tileBits) / uint64(e.city.Grid.Height)
 }
 
-// addRows takes some of a cell's rows. Density is how many the whole cell would have at their rate.
+// addRows appends some of a cell's rows. density is how many rows the whole cell would have if all of it were as dense, which decides
+// the size of the tiles.
 func (e *encoder) addRows(c past.Cell, density int) {
 	if len(e.records) >= leastGroupRows {
 		e.endGroup()

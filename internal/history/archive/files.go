@@ -28,7 +28,7 @@ type file struct {
 	rank  rank
 	stage stage
 
-	named    past.Extent // unless zero, the extent in its name, of which only the start counts
+	named    past.Extent // set if only the start of the file counts, as in an earlier cluster's last file: the extent in its name
 	path     string
 	size     int64
 	modified time.Time
@@ -130,7 +130,9 @@ func SecondsOfFile(name string) (from, to reading.Second) {
 	return files[0].From, files[0].To
 }
 
-// bestFirst is the order in which files count. Each file that is made from others comes before them: it is of a later stage, or is a part of one.
+// bestFirst is the order in which files count: by rank, then a day's files before pieces, then the shorter file. A file that is made
+// from others always comes before them, since it is of a later stage or is a part of one. So a reader never takes a second from a file
+// that is about to be removed in favour of one that it has listed too.
 func bestFirst(a, b file) int {
 	return cmp.Or(
 		cmp.Compare(b.rank, a.rank), cmp.Compare(min(b.stage, staged), min(a.stage, staged)),

@@ -85,7 +85,8 @@ func (a *Archive) tidyImportedDay(ctx context.Context, midnight reading.Second) 
 	return err
 }
 
-// renew makes an hour's files again if any is older than its bins. It leaves out a bin without files, which 0.9.0 did not copy from an earlier cluster if it was masked.
+// renew makes an hour's files again if any of them is older than the hour's imported bins. It makes none for a bin that has no files
+// now: 0.9.0 left such bins when it copied an earlier cluster's archive without its masked time.
 func (a *Archive) renew(ctx context.Context, hour reading.Second, files []file) error {
 	bins, err := a.Imports().ImportedBins(ctx, ImportsQuery, hour, hour+past.Hour)
 	version, stale := versionOf(bins), false

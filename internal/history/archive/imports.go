@@ -26,7 +26,7 @@ func (a *Archive) Imports() *history.History {
 	return &history.History{Store: a.Store, Cluster: path.Join(a.Cluster, Folder, "_imports"), Log: a.Log}
 }
 
-// ImportsQuery is that query. It never records a bin itself.
+// ImportsQuery is the special query of the Imports. It never records a bin itself.
 var ImportsQuery = &view.Query{ID: "archive", Key: 1, Created: math.MaxInt64 / 2}
 
 const (
@@ -110,8 +110,8 @@ func withKnownClass(a reading.Attributes) reading.Attributes {
 	return a
 }
 
-// ImportBatch adds a batch to the Imports. It leaves out, and returns, the bins that the cluster has archived itself,
-// or still may since they do not end by a second.
+// ImportBatch adds a batch to the Imports. It leaves out, and returns, the bins that the cluster has archived itself, and the bins
+// that end after the second by, which the cluster may still archive.
 func (a *Archive) ImportBatch(ctx context.Context, batch api.Batch, to *history.Destination, by reading.Second) (recorded []history.Bin, bytes int, _ error) {
 	first := reading.SecondOf(batch.Bins[0].StartMS)
 	files, err := a.list(ctx, a.recentFolder())

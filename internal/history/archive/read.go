@@ -52,7 +52,8 @@ type Listing struct {
 	others  sync.Map // the same, for Entries
 }
 
-// List lists the small files. A day's are listed later, when they are needed, so that a compaction in between can hide nothing.
+// List lists the pieces. Each day's files are listed later, when they are needed. A compaction writes the day's file before it removes
+// the pieces, so in this order it cannot hide any second.
 func (a *Archive) List(ctx context.Context) (*Listing, error) {
 	files, err := a.list(ctx, a.recentFolder())
 	l := &Listing{archive: a, recent: map[city.StationID][]file{}}
@@ -147,8 +148,8 @@ func (l *Listing) Read(ctx context.Context, want Want, take func(*past.Block)) (
 	return gaps, nil
 }
 
-// unlessRewritten returns the error of reading a file, or fs.ErrNotExist if that is no longer the file that was listed.
-// Two nodes may write the same readings in different bytes, which must not pass for damage.
+// unlessRewritten returns the error of reading a file, or fs.ErrNotExist if the file seemed damaged and has been written again since
+// it was listed. Two nodes may write the same readings in different bytes, and a read that got some of each must not pass for damage.
 func (a *Archive) unlessRewritten(ctx context.Context, f file, failure error) error {
 	if !errors.Is(failure, errDamaged) {
 		return failure

@@ -20,7 +20,7 @@ type Scrubber struct {
 	sound map[scrubbed]bool
 }
 
-// scrubbed is one reading of one state of a file.
+// scrubbed names one check of a file. A file that has changed, or has begun to expire, has another name here, and is checked again.
 type scrubbed struct {
 	path           string
 	size, modified int64
@@ -100,8 +100,9 @@ func (a *Archive) verify(ctx context.Context, f file) error {
 
 // WriteAgain is Write for a whole piece whose seconds may be in a damaged file.
 //
-// A file of a day comes before any piece, so the block is also put beside it, where the shorter one counts. The damaged file
-// stays until all of it has been replaced, since its other row groups may be the only copy of their readings.
+// Readers prefer a day's file to any piece, so a new piece alone would not be used. The block is therefore also written into the day's
+// folder, where it counts because it is shorter than the damaged file. That file stays until all of it has been replaced, since its
+// other row groups may be the only copy of their readings.
 func (a *Archive) WriteAgain(ctx context.Context, b *past.Block) error {
 	files, err := a.list(ctx, a.dayFolder(b.Home, b.From))
 	if err == nil && slices.ContainsFunc(overlapping(b.Extent, files), func(f file) bool { return f.rank == recorded }) {

@@ -99,7 +99,8 @@ func nextFile(chosen []choice) (extent past.Extent, inputs []file) {
 	return extent, inputs
 }
 
-// beside returns a new file of a day. It is staged if it would overlap any of some files that is published.
+// beside returns the file, yet to be written, that has an extent in its day's folder. The file is staged if it would overlap a
+// published one among others, since a program that read both would count readings twice.
 func (a *Archive) beside(others []file, e past.Extent, r rank) file {
 	f := a.fileOf(e, r, published)
 	if slices.ContainsFunc(overlapping(e, others), func(other file) bool { return other.stage == published && other.path != f.path }) {

@@ -43,7 +43,8 @@ func (t auditTask) store(ctx context.Context, files auditfiles.Files) error {
 	}
 }
 
-// storeAgain copies the entries up to a number that the leader still has, and the store lacks: it may have been emptied or put back, or another was used.
+// storeAgain copies those entries up to a number that the leader still has and the store lacks. The store may have been emptied, put
+// back to a backup, or replaced.
 func (t auditTask) storeAgain(ctx context.Context, files auditfiles.Files, through int64) error {
 	gaps, err := files.Gaps(ctx, through)
 	if err != nil {

@@ -16,7 +16,8 @@ import (
 // changeKey is the key of a record with the last minute in which a request has changed old days. The request's gateway may not be the compactor's.
 const changeKey = "history/changed"
 
-// NoteChange has the old days compacted soon. If it fails, that takes some hours.
+// NoteChange tells the compactor that a request has changed old days, so that it compacts them soon. If the call fails, they wait for
+// the next round of all days, which is some hours away.
 func (h *Handle) NoteChange(ctx context.Context) {
 	var minute []byte
 	var noted bool
@@ -38,9 +39,9 @@ type binsTask struct {
 	*Handle
 	pace Pace
 
-	allDaysAt    time.Duration // when they are next due
-	allDaysUntil time.Duration // after a change
-	change       []byte        // the last record of one
+	allDaysAt    time.Duration // when the old days are next due
+	allDaysUntil time.Duration // until then every round covers the old days, because a request has changed some
+	change       []byte        // the value under changeKey, as last seen
 	definedAt    int64         // the revision of the queries whose descriptions the store has
 }
 
@@ -111,6 +112,7 @@ func (t *binsTask) tendsAllDays(now node.Now, change []byte) bool {
 	return true
 }
 
+// define brings the store's definitions up to date: it marks the deleted queries, and adds what it lacks of the standing ones.
 func (t *binsTask) define(ctx context.Context, kept *history.History, revision int64) error {
 	standing, err := t.NoteDeletions(ctx, kept, t.Env.CatchUp(ctx) == nil)
 	if err == nil {

@@ -53,7 +53,8 @@ type Compactor struct {
 	suspect bool // a task has failed or hangs, and the store has not passed a probe since
 }
 
-// A term is one tenure of the duty. No state outlives it, so a new holder starts from the store and the view alone.
+// A term is one period for which this gateway is the compactor. No state outlives it, so a new holder starts from the store and the
+// view alone.
 type term struct {
 	number  int64
 	ctx     context.Context
@@ -154,7 +155,7 @@ func (c *Compactor) start(ctx context.Context, now node.Now, r *runner) {
 	})
 }
 
-// log spares the operator an error for work that only waits for a leader.
+// log logs a task's failure. It is only a warning if the work waits for a leading coordinator.
 func (c *Compactor) log(r *runner, err error) {
 	level := slog.LevelError
 	if errors.Is(err, control.ErrUnavailable) {
@@ -175,7 +176,8 @@ func (c *Compactor) collect(now node.Now, r *runner) bool {
 // StoreFails reports whether this gateway is known not to reach the store. The leader then prefers any other for the duty.
 func (c *Compactor) StoreFails() bool { return c.handle.Store == nil || c.probe.failure != nil }
 
-// A probeTask tells a store that fails from a task that does, as for a damaged file or a missing leader.
+// A probeTask writes and removes a small file. It runs after another task has failed or hung, to find out whether the store is at
+// fault, or only that task, as with a damaged file or a missing leader.
 type probeTask struct{ *Handle }
 
 func (t probeTask) plan(node.Now) work {

@@ -16,17 +16,19 @@ type Marked interface {
 	Expect(mark string)
 	// Demand makes all calls fail with the given error while the cluster has no mark. A plain default folder needs no mark.
 	Demand(unmarked error)
-	// Shut has all calls fail with an error, or work again if that is nil.
+	// Shut makes all calls fail with an error, or work again if the error is nil.
 	Shut(reason error)
 	// Verify fails unless this is the cluster's store. It must be called regularly.
 	Verify() error
-	// Propose is Verify, and also returns the cluster's mark and what that should be.
+	// Propose is Verify that also returns the cluster's current mark, and the mark that the cluster should have: this node's own, if that
+	// is newer.
 	Propose() (current, wanted string, _ error)
 	// Peek is List, whether or not this is the cluster's store.
 	Peek(ctx context.Context, folder string) ([]Entry, error)
 }
 
-// WithNote returns a store as one whose node keeps at a path what it has seen of the marks. A folder becomes a Mount.
+// WithNote returns a store that remembers the marks that it has seen, in a file at the path note on the node's own disk. A Folder
+// becomes a Mount.
 func WithNote(s Store, note string) Store {
 	switch s := s.(type) {
 	case Folder:
@@ -46,10 +48,12 @@ const (
 	markFoundFor = 15 * time.Second
 )
 
-// A bucket is the store only if it has the cluster's mark. Its name cannot show that: a server may have several names, and servers may share a name.
+// bucketMarks is what a node knows of a bucket's marks. A bucket is the store only if it has the cluster's mark. Its name cannot show
+// that: a server may have several names, and servers may share a name.
 //
-// A node that has seen the mark at this very address puts it back, since the bucket may have been emptied, or have a rule for expiry.
-// A gateway makes a new mark at an address that is new to it, so that a copy which was left behind does not pass for the store.
+// A node that has seen the mark at this very address puts it back if it is missing, since the bucket may have been emptied, or have a
+// rule for expiry. A gateway makes a new mark at an address that is new to it, so that a copy which was left behind does not pass for
+// the store.
 type bucketMarks struct {
 	note string // the path of the node's note, if it has one
 
@@ -108,7 +112,8 @@ func (b *bucket) verify(ctx context.Context) error {
 	})
 }
 
-// verifyAfter returns the cluster's mark. It looks for that unless it was found within some time.
+// verifyAfter returns the cluster's mark, or an error if the bucket is not the store. It lists the bucket's marks only if the
+// cluster's was last found longer ago than age.
 func (b *bucket) verifyAfter(ctx context.Context, age time.Duration) (string, error) {
 	m := &b.marks
 	m.mu.Lock()

@@ -11,14 +11,16 @@ const mostAbandoned = 512
 
 var errNoAnswer = errors.New("the store's folder does not answer")
 
-// calls gives a deadline to the calls of a file system, which cannot be interrupted: it leaves them behind. The zero value is ready.
+// calls gives a deadline to calls of a file system. Such a call cannot be interrupted, so it runs on a goroutine of its own, which is
+// abandoned at the deadline. The zero value is ready.
 type calls struct {
 	mu        sync.Mutex
 	abandoned map[chan struct{}]string // the names that they are about; each channel is closed when its call returns
 }
 
-// do returns the call's error, unless the context or callTimeout ends first. The call may then go on, so it must share nothing with its caller.
-// It first waits for any that were left behind at the same name, so that one file which hangs cannot take all the places.
+// do runs a call about a file's name, and returns its error, unless the context or callTimeout ends first. The call may then go on, so
+// it must share no memory with its caller. do first waits for any abandoned call about the same name, so that one file which hangs
+// cannot use up mostAbandoned.
 func (c *calls) do(ctx context.Context, name string, call func() error) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, callTimeout, errNoAnswer)
 	defer cancel()

@@ -123,7 +123,7 @@ func (f Folder) Remove(_ context.Context, name string) error {
 	return unlessAbsent(err)
 }
 
-// NearlyFull reports whether the folder's disk is.
+// NearlyFull reports whether the folder's disk is nearly full.
 func (f Folder) NearlyFull() bool { return disk.NearlyFullAt(string(f)) }
 
 // isElsewhere reports whether the folder is a link, or on another file system than its parent.

@@ -25,7 +25,8 @@ func (g *gate) Demand(unmarked error) { g.unmarked.Store(reason{unmarked}) }
 // Shut implements Marked.
 func (g *gate) Shut(why error) { g.shut.Store(reason{why}) }
 
-// pass fails unless a call may be made. Verify reports whether the store has the cluster's mark.
+// pass returns nil if a call of the store may be made. verify reports whether the store has the cluster's mark. If a mark is demanded
+// and the cluster has none yet, pass waits for it up to markWait.
 func (g *gate) pass(ctx context.Context, verify func() (marked bool, _ error)) error {
 	for deadline := time.Now().Add(markWait); ; {
 		if err := reasonIn(&g.shut); err != nil {

@@ -17,16 +17,16 @@ import (
 // markFolder has the marks, which are empty files with random names.
 const markFolder = ".nodes/"
 
-// A Mount is a Folder that may be a mounted file system. When that is absent, the bare mount point looks like an empty store,
-// or has an old copy of it, and what is written there is hidden when it returns.
+// A Mount is a Folder that may be a mounted file system. When the file system is absent, the bare mount point looks like an empty
+// store, or has an old copy of it, and whatever is written there is hidden when the file system returns.
 //
-// So a folder is the store only if it has two marks: the node's own, which it notes on its disk, and the cluster's, which the
-// coordinators keep. A node that finds the store in a folder that is new to it makes a new mark there, which no earlier copy has.
-// A gateway's new mark then becomes the cluster's, which stops nodes that are new, or were away, from using a stale copy.
+// So a folder is the store only if it has two marks: the node's own, which the node notes on its disk, and the cluster's, which the
+// coordinators keep. A node that finds the store in a folder that is new to it makes a new mark there, which no earlier copy has. A
+// gateway's new mark then becomes the cluster's, which stops nodes that are new, or were away, from using a stale copy.
 //
-// A folder that was only emptied is still the store, so a node puts back the marks that it has seen in that very folder.
-// It makes a new mark too, since what was taken out may come back on a mount, and hide what is written from now on.
-// So may a copy that was taken while the node was stopped, and therefore each process makes a mark before it first writes.
+// A folder that was only emptied is still the store, so a node puts back the marks that it has seen in that very folder. It also makes
+// a new mark, since the files that were taken out may come back as a mount, with the old marks, and hide what is written from now on.
+// A copy that was taken while the node was stopped may come back in the same way, so each process makes a mark before it first writes.
 type Mount struct {
 	folder Folder
 	note   string // the path of the node's note
@@ -66,7 +66,8 @@ func (m *Mount) Verify() error {
 	return err
 }
 
-// Propose is Verify, and also returns the cluster's mark and what that should be: the node's own, if that is the newer.
+// Propose is Verify that also returns the cluster's current mark, and the mark that the cluster should have: this node's own, if that
+// is newer.
 func (m *Mount) Propose() (current, wanted string, _ error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -95,7 +96,8 @@ func (m *Mount) verify(clusters string) error {
 		m.known = known
 	}
 	if m.known.own == "" && clusters == "" {
-		// A mount that the node's own folder does without is one that the table should not list.
+		// There is no mark to go by yet, so ask fstab whether a file system is missing. If the node's own folder lies in the same absent
+		// mount and works, the entry in fstab is stale, and is ignored.
 		if point := m.tables.absentMountOf(string(m.folder)); point != "" && point != m.tables.absentMountOf(m.note) {
 			return fmt.Errorf("%s lies in %s, which %s lists and is not mounted", m.folder, point, m.tables.expected)
 		}
@@ -207,7 +209,7 @@ func (m *Mount) List(ctx context.Context, folder string) ([]Entry, error) {
 
 var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// ReadAt implements Store. A file is absent only if the mount is not.
+// ReadAt implements Store. It reports a file as missing only after verifying that the mount is still there.
 func (m *Mount) ReadAt(ctx context.Context, name string, b []byte, offset int64) error {
 	own := readBuffers.Get().(*[]byte)
 	*own = slices.Grow((*own)[:0], len(b))[:len(b)]

@@ -16,7 +16,7 @@ const mostSeen = 100
 // A note is what a node remembers of a store's marks. The zero note is that of a new node.
 type note struct {
 	own      string   // the node's mark
-	identity string   // of the folder in which it made that
+	identity string   // of the folder in which the node made its own mark
 	seen     []string // its own marks and the cluster's, in the order in which it first found them in the store
 }
 
@@ -28,7 +28,7 @@ func (n *note) see(mark string) {
 	}
 }
 
-// newer returns the node's own mark if it came after the cluster's, and otherwise that.
+// newer returns the node's own mark if the node first saw it after the cluster's, and otherwise the cluster's.
 func (n *note) newer(clusters string) string {
 	if slices.Index(n.seen, clusters) < slices.Index(n.seen, n.own) {
 		return n.own
@@ -36,7 +36,8 @@ func (n *note) newer(clusters string) string {
 	return clusters
 }
 
-// text ends with a checksum, so that a note which is damaged, or of another location, counts as none.
+// text returns the note as it is stored, for the store at the location of. It ends with a checksum that covers the location, so that a
+// note which is damaged, or is of another store, counts as none.
 func (n *note) text(of string) string {
 	fields := append([]string{n.own, n.identity}, n.seen...)
 	return fmt.Sprintf("%s %08x\n", strings.Join(fields, " "), crc32.ChecksumIEEE([]byte(strings.Join(fields, "")+of)))

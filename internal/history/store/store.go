@@ -1,4 +1,9 @@
 // Package store keeps files that never change, in a folder or in an S3-compatible bucket.
+//
+// Nodes must not mistake another folder or bucket for the cluster's store, such as a bare mount point or an old copy. What they wrote
+// there would be lost. So a store has marks: empty files with random names. The coordinators keep the name of the cluster's mark, each
+// node keeps a note on its own disk of the marks that it has seen, and calls fail while a mark is missing (mount.go and
+// bucketmark.go).
 package store
 
 import (
