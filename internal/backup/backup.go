@@ -204,7 +204,7 @@ type Result struct {
 
 // Options are the choices of a restore.
 type Options struct {
-	Replace   bool  // a query, rule or network that differs from the backup's, and cannot keep its place, is replaced and not refused
+	Replace   bool  // what differs from the backup's, and cannot be changed in place, is replaced and not refused; so is a network's map
 	NoHistory bool  // the backed-up cluster's history is not taken over
 	Unedited  bool  // the queries are as they were backed up, so their history can be found by id
 	MovedMS   int64 // as in api.Continuation

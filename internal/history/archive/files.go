@@ -131,8 +131,8 @@ func SecondsOfFile(name string) (from, to reading.Second) {
 }
 
 // bestFirst is the order in which files count: by rank, then a day's files before pieces, then the shorter file. A file that is made
-// from others always comes before them, since it is of a later stage or is a part of one. So a reader never takes a second from a file
-// that is about to be removed in favour of one that it has listed too.
+// from others always comes before them, since it is of a later stage or is a part of one. So the file that counts is never the one to
+// be removed.
 func bestFirst(a, b file) int {
 	return cmp.Or(
 		cmp.Compare(b.rank, a.rank), cmp.Compare(min(b.stage, staged), min(a.stage, staged)),

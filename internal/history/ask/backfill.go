@@ -24,15 +24,15 @@ type Backfiller struct {
 	checkedAt reading.Second // when the progress was last compared with the notes
 	oldest    reading.Second
 
-	// A query's progress stops at a row that cannot be made yet, but may be later. The rows beyond it are made meanwhile, and
-	// passed says how far. When a round comes back to the missing row, it writes only what the store lacks.
+	// A query's progress stops at a row that cannot be made yet, but may be later. The rows beyond it are made meanwhile, and passed says
+	// up to which second of arrival. When a round comes back to the missing row, it writes only what the store lacks.
 	passed progress
 	rounds int
 	lastIn map[uint64]int // the last round that each query was in
 }
 
 const (
-	// checkEvery is how many seconds apart it looks whether the store has gone back.
+	// checkEvery is how many seconds apart a Backfiller checks whether the store has been put back to a backup.
 	checkEvery = 30
 	// rowsAtOnce bounds the work of one round.
 	rowsAtOnce = 100_000
@@ -114,7 +114,8 @@ func (b *Backfiller) followStore(ctx context.Context, s *Source, queries []*view
 	return wentBack, nil
 }
 
-// moveOn notes that a query has had a round, in which nothing was to be waited for before end. It reports whether that has got it further.
+// moveOn records that a query has had a round over the seconds of arrival [from, to), in which every row before end was made or can
+// never be. It reports whether the query has got further.
 func (b *Backfiller) moveOn(q *view.Query, from, end, to reading.Second) (moved bool) {
 	if done := b.done(q); from <= done && done < end {
 		b.progress[q.HistoryKey()], moved = end, true
@@ -162,7 +163,8 @@ func (b *Backfiller) nextRound(s *Source, due []*view.Query) (queries []*view.Qu
 	return slices.DeleteFunc(due, func(q *view.Query) bool { return b.next(s, q) < from || b.next(s, q) >= to }), from, to
 }
 
-// bins returns the queries' complete rows that arrived in some whole bins. A query ends with the first of those bins in which it lacks something which may yet come.
+// bins returns the queries' complete rows that arrived in some whole bins. ends has, for each query, the first of those bins in which
+// it lacks readings that may yet be archived, or else to.
 func (s *Source) bins(ctx context.Context, queries []*view.Query, from, to reading.Second) (bins []history.Bin, ends progress, err error) {
 	s.Masks = nil // History applies them when it is read.
 	binner, length := history.NewBinner(s.Archive.City, queries), reading.Second(s.Archive.City.HistoryBinS)

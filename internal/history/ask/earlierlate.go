@@ -8,10 +8,12 @@ import (
 	"github.com/gridline/gridline/internal/model/schedule"
 )
 
-// earlierFiles are the blocks without rows that were read of one home, from before the cluster began.
+// earlierFiles records which of an earlier cluster's files a scan has read for one home: their extents, notes and late_s, without
+// readings.
 //
-// An earlier cluster's second is whole only with all seconds in which its readings could arrive. The last of those came after that cluster's end.
-// The schedule of this cluster cannot tell that, so it goes by the late_s that each file states.
+// A second is complete only with all the later seconds in which its delayed readings could arrive. For an earlier cluster's last
+// seconds, some of those came after that cluster's end, and are in no file. This cluster's own late_s cannot tell which, so lacking
+// goes by the late_s that each file states.
 type earlierFiles []past.Block
 
 func (files *earlierFiles) note(b *past.Block, first reading.Second) {

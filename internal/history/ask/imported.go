@@ -39,8 +39,9 @@ func (b *importedBins) add(seconds importedSeconds) {
 	}
 }
 
-// withoutAdditions leaves each imported bin a single row. History may have rows of the bin that the cluster recorded itself.
-// Their additions would count readings twice, and an empty addition would make their first row pass for whole.
+// withoutAdditions drops the additions of the imported bins, and marks those bins as having none. The store may also have rows that
+// the cluster recorded for such a bin. If the bin awaited additions, the recorded ones would count readings twice. If empty additions
+// were written, they would make the recorded first row pass for whole.
 func (b *importedBins) withoutAdditions(rows []history.Bin) []history.Bin {
 	kept := rows[:0]
 	for _, row := range rows {

@@ -10,8 +10,9 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// Mend makes, from the archive, the bins that history still lacks when mergers have stopped trying, which is after the retention. It goes through
-// each span once, and notes in the store how far it has got. A span divides an hour. A span that fails holds up only that note.
+// Mend makes from the archive the bins that history still lacks once mergers have stopped trying, which is after the retention. It
+// goes through time once, a span at a time, and notes in the store how far it has got. span must divide an hour. A span that fails
+// keeps the note from advancing, so that the next call tries it again.
 func (s *Source) Mend(ctx context.Context, kept *history.History, queries []*view.Query, span reading.Second) error {
 	const name = "mended"
 	end := min(s.Cluster.Archive.Before, s.Open-reading.Second(s.Archive.City.RetentionS)) / span * span

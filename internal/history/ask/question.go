@@ -107,7 +107,7 @@ func (a *answering) compile() (err error) {
 // openSteps is about how many steps are being summed at a time. That bounds a question's memory.
 const openSteps = 256
 
-// rounding is more than the error of a sum of shares.
+// rounding is a tolerance, larger than the floating-point error of a sum of shares of an area.
 const rounding = 1e-9
 
 // answering is the state of answering one Question.
@@ -124,8 +124,9 @@ type answering struct {
 	sums    []pane.Sum // by step, and then by place
 	answers []Answer   // of the first steps
 
-	// With late_s, a partial question gets a bin in several parts, by the hours in which the readings arrived. Keeping the parts separate would take
-	// much memory. So the work starts again if one part of a bin has been counted, and another part turns out to lack something.
+	// A partial answer counts a station's bin wholly or not at all. With late_s the bin comes in several parts, by the hours in which its
+	// readings arrived, and keeping the parts apart would take much memory. So if one part has been counted and a later one lacks
+	// something, the bin is noted as spoilt, and the whole scan starts again.
 	counted map[stationBin]bool             // for the bins that may get more parts; false if a part has been left out
 	spoilt  map[stationBin][]city.StationID // which stations those bins lack
 }

@@ -154,7 +154,8 @@ func writeSegments(ctx context.Context, kept *history.History, q *view.Query, bi
 	return kept.WriteSegments(ctx, file)
 }
 
-// segmentCounts are what one version of a network makes of some seconds of arrival. A lot's cut-off is its bin of arrival.
+// segmentCounts are the readings of some seconds of arrival, as one version of a network matches them. Each lot's key has its bin and
+// its bin of arrival.
 type segmentCounts struct {
 	region   *tally.Region
 	pile     *tally.Pile

@@ -3,6 +3,15 @@
 // All read one Source. It has each second of arrival from the archive or, if that is too new, from a merger, which has it from
 // its cache or the stations. What none of them has is missing, and makes an answer incomplete.
 // All of the work is done at the gateway, on a part of its cores, so no live answer waits for it.
+//
+// The package uses these words:
+//
+//   - A question asks for a period's answers straight from the readings, without a standing query (question.go). A place is its area,
+//     or one of its segments.
+//   - To backfill is to make a query's bins from before it existed (backfill.go). To mend is to make the bins that mergers failed to
+//     write (mend.go).
+//   - A scan reads some hours of some homes, and adds their readings to tallies.
+//   - Readings are out of reach if neither the archive nor a merger has them.
 package ask
 
 import (
@@ -42,10 +51,12 @@ type Source struct {
 	// Memory is the bytes that making bins may take, or 0 for no limit.
 	Memory int
 
-	// An earlier cluster's archive may have delayed readings that this cluster's late_s does not allow for. They count as if they had come on time.
+	// earlierLate is set once a scan has met an earlier cluster's delayed readings, which this cluster's late_s may not allow for. They
+	// then count as if they had come on time, and scans read on past their end to find them.
 	earlierLate bool
-	// A window across the cluster's start takes all time before that as empty, like a live one, unless the archive has some of it.
-	// Otherwise that goes only for the rest of the cluster's first bin.
+	// emptyBefore takes all time before the cluster's start as empty, as a live window across that start does. It is cleared if the
+	// archive turns out to have some of that time. Without it, only the rest of the cluster's first bin is empty, and earlier time that
+	// the archive lacks is missing.
 	emptyBefore bool
 }
 
@@ -108,7 +119,8 @@ var (
 	errEarlierPast = errors.New("the archive has readings from before the cluster")
 )
 
-// again calls f, which scans, once more whenever it has shown that the time before the cluster must be read in another way.
+// again calls f, which scans. If the scan finds that the time before the cluster must be read in another way, again changes the
+// source's setting and calls f anew, so f must start from nothing each time.
 func (s *Source) again(f func() error) error {
 	for {
 		switch err := f(); {
@@ -273,7 +285,8 @@ func (s *Source) read(ctx context.Context, l *archive.Listing, want archive.Want
 	return cmp.Or(err, ctx.Err(), unknownLate)
 }
 
-// fill accounts for an extent that the archive lacks.
+// fill gives take a block for every second of an extent that the archive lacks. Time before the cluster is empty or missing, seconds
+// that the stations still keep are asked of the mergers, and all others are missing.
 func (s *Source) fill(ctx context.Context, rest past.Extent, cells []grid.Cell, bounds past.Bounds, take func(*past.Block)) {
 	c := s.Archive.City
 	upTo := func(end reading.Second) past.Extent {

@@ -11,8 +11,10 @@ import (
 )
 
 // boundStops sets MostInStop in the answers that are thin because one vehicle has nearly all of their readings.
-// A question is summed by step, which spares it reading the times, so even an hour of that vehicle would pass for one stop.
-// Those steps alone are read again, and counted by bin as history does.
+//
+// An answer may be discounted as one vehicle's stop only if its readings are close together in time. A question is summed by step,
+// without the readings' times, so even an hour of that vehicle's driving would pass for one stop. The steps of such answers are
+// therefore read again, and counted by bin as history does.
 func (a *answering) boundStops(ctx context.Context) error {
 	var thin, steps []int // the answers, and their steps
 	for i := range a.answers {

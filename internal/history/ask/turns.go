@@ -37,7 +37,7 @@ func withoutCore(wait func()) {
 	wait()
 }
 
-// A yieldingStore may be read only in a turn.
+// A yieldingStore gives up the caller's turn at a core while it waits for a read. It may be read only within inTurn.
 type yieldingStore struct{ store.Store }
 
 func (s yieldingStore) ReadAt(ctx context.Context, name string, b []byte, offset int64) (err error) {

@@ -104,7 +104,8 @@ func (f Files) Between(ctx context.Context, start control.AuditStart, through in
 	}
 }
 
-// read gives nothing of a damaged file, since its checksum comes last.
+// read returns a file's entries. It returns none of a damaged file, since gzip's checksum comes last, and nothing before it can be
+// trusted.
 func (f Files) read(ctx context.Context, file store.Entry) (entries []api.AuditEntry, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()

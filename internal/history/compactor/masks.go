@@ -17,12 +17,13 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A masksTask tells the store of each change of the masks, for a cluster that may continue this one's history, or that is put back to a snapshot.
+// A masksTask keeps the store's copy of the masks up to date. The copy is for a cluster that later continues this one's history, and
+// for this cluster if its coordinators are put back to a snapshot. Without it, either would answer from the masked seconds again.
 type masksTask struct {
 	*Handle
 	every time.Duration
 
-	known    bool // whether the store has had stored
+	known    bool // the last work succeeded, and left the store with the masks in stored
 	stored   []history.StoredMask
 	storedAt time.Duration
 }
@@ -40,7 +41,8 @@ func (t *masksTask) plan(now node.Now) work {
 	}
 }
 
-// StoreMasks is for a request that has changed the masks, and wants them in the store before it replies.
+// StoreMasks writes the view's masks to the store now. It is for a request that has changed them, and must not reply before they are
+// stored.
 func (h *Handle) StoreMasks(ctx context.Context) error {
 	_, err := h.storeMasks(ctx, false)
 	return err
@@ -97,7 +99,8 @@ func (h *Handle) lostMasks(stored []history.StoredMask) ([]control.Mask, error) 
 	return fromView(h, func(v *view.View) []control.Mask { return history.LostMasks(v, stored) })
 }
 
-// continueAgain tells the coordinators of a move that only the store knows, as after a snapshot from before it. Its seconds are hidden like a mask's.
+// continueAgain tells the coordinators that this cluster continues an earlier one's history, if only the store knows that, as after a
+// snapshot from before the takeover was restored. The seconds of the move between the clusters must be hidden, as a mask's are.
 func (h *Handle) continueAgain(ctx context.Context, cluster string) error {
 	known, err := fromView(h, func(v *view.View) bool { return v.Cluster.MovedBy() != 0 })
 	if known || err != nil {

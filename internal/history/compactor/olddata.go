@@ -21,7 +21,8 @@ func (h *Handle) sharedBins(ctx context.Context, cluster string) (_ []view.Secon
 	return format8.SharedBins(ctx, h.Folder(cluster))
 }
 
-// Migrate comes before each use of the definitions as a whole, since the store may be put back to a backup that 0.9.0 wrote.
+// Migrate converts the definitions that 0.9.0 stored. It must be called before each use of the definitions as a whole, since the store
+// may at any time be put back to a backup that 0.9.0 wrote.
 func (h *Handle) Migrate(ctx context.Context, kept *history.History) error {
 	c, err := fromView(h, func(v *view.View) *city.City { return v.City })
 	if err != nil {

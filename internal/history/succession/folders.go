@@ -5,6 +5,13 @@
 // So whatever its cluster still writes is either true or ignored, be it paused, cut off, or of a release that knows no owners.
 //
 // Only the newest cluster compacts, expires and removes those files. The others stop once they see its claim (owner.go).
+//
+// The package uses these words:
+//
+//   - The owner of a history is the newest cluster that continues it. A cluster's successor is the one that has taken over from it.
+//   - A claim is the file by which the successor says so, in the earlier cluster's folder.
+//   - The move is the new cluster's first seconds, during which senders may still have been sending to the old one. Answers for those
+//     seconds are incomplete.
 package succession
 
 import (
@@ -22,7 +29,8 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// ownFolders say what a cluster has done, or are numbered by it. All others are continued.
+// ownFolders are not read through to earlier clusters, because they record what one cluster has done, or are numbered by it. All other
+// folders are.
 var ownFolders = []string{ownerFolder, store.AuditFolder, "_masked", "_backfills", "_alerts", "_outbox", "_unmended", "_idle"}
 
 // overlapFolder has 0.9.0's notes on the archive.
@@ -49,7 +57,7 @@ type place struct {
 	until reading.Second
 }
 
-// placesOf returns a name's, oldest first.
+// placesOf returns the paths that a file or folder of the cluster's own has in the earlier clusters' folders, oldest first.
 func (f *folders) placesOf(name string) (places []place) {
 	cluster, within, _ := strings.Cut(name, "/")
 	top, _, _ := strings.Cut(within, "/")
@@ -73,7 +81,8 @@ func secondsOf(name string) (from, to reading.Second) {
 	return archive.SecondsOfFile(name)
 }
 
-// placesOfFile leaves out the folders that were handed over before the file's first second. One of them may have another file of that name.
+// placesOfFile is placesOf without the folders that were handed over before the file's first second. Such a folder may have another
+// file of the same name, which does not count.
 func (f *folders) placesOfFile(name string) []place {
 	from, to := secondsOf(name)
 	return slices.DeleteFunc(f.placesOf(name), func(p place) bool { return to != 0 && from >= p.until })
@@ -102,7 +111,8 @@ func sorted(listing map[string]store.Entry) []store.Entry {
 	return entries
 }
 
-// List lists the cluster's own folder last, since a compaction writes there before it removes anything.
+// List merges the listings of the earlier folders and the cluster's own. It lists its own last: a compaction writes there before it
+// removes an earlier folder's files, so in this order no bin is missed.
 func (f *folders) List(ctx context.Context, folder string) ([]store.Entry, error) {
 	listing := map[string]store.Entry{}
 	for _, p := range append(f.placesOf(folder), place{folder, view.NoHold}) {
@@ -148,7 +158,8 @@ func (f *folders) ReadAt(ctx context.Context, name string, b []byte, offset int6
 	return err
 }
 
-// Remove removes the oldest first, so that none which was hidden comes to count again.
+// Remove removes a file from every folder that has it. It begins with the oldest, so that a failure cannot uncover an older file of
+// the same name.
 func (f *folders) Remove(ctx context.Context, name string) error {
 	for _, p := range f.placesOfFile(name) {
 		if err := f.Store.Remove(ctx, p.path); err != nil && !errors.Is(err, fs.ErrExist) { // A folder stays while it has files that do not count.

@@ -67,7 +67,8 @@ func Renew(ctx context.Context, s store.Store, cluster string) error {
 	return s.Write(ctx, ownerPath(cluster, runningFile), []byte(time.Now().UTC().Format(time.RFC3339Nano)+"\n"))
 }
 
-// Describe stores what the next cluster must know of this one, and its claim. They may have gone with a store that was put back.
+// Describe stores which histories a cluster continues, for its successor to read, and its claim in its predecessor's folder. It may be
+// called again at any time, since a store that was put back to a backup may lack both.
 func Describe(ctx context.Context, s store.Store, c *view.Cluster) error {
 	own := c.Succession
 	own.BinsAlone = c.BinsAlone()
@@ -143,7 +144,8 @@ func (l ownerListing) renewedAt() time.Time {
 	return time.Time{}
 }
 
-// stillRuns waits until the cluster has missed two renewals. A wrong clock can only make that wait too short or too long, and no answer depends on it.
+// stillRuns reports whether the cluster renews its running file, and waits for that until two renewals have been missed. A wrong clock
+// can only make the wait too short or too long, and no answer depends on it.
 func (l ownerListing) stillRuns(ctx context.Context) (bool, error) {
 	every := RenewEvery(l.store)
 	silence := 2*every + time.Second

@@ -90,12 +90,14 @@ func (t *Takeover) Plan(ctx context.Context) (*Plan, error) {
 	return p, nil
 }
 
-// move has at least one second, so that the bin in which the cluster began is always incomplete.
+// move returns the seconds in which readings may have gone to either cluster. It has at least one second, so that the bin in which
+// this cluster began is always incomplete.
 func (t *Takeover) move() view.SecondRange {
 	return view.SecondRange{From: t.Cluster.First, Through: max(t.Cluster.First, cmp.Or(t.Moved, t.Now))}
 }
 
-// findOwner follows the claims to the last cluster, and gives a plan what that one had of earlier ones, and all masks on the way.
+// findOwner follows the claims from the backed-up cluster to the present owner of its history, and returns the owner's listing. It
+// gives the plan the folders that the owner continues, and the masks of every cluster on the way.
 func (t *Takeover) findOwner(ctx context.Context, p *Plan) (ownerListing, error) {
 	if entries, err := t.Store.List(ctx, t.Of); err != nil || len(entries) == 0 {
 		return ownerListing{}, cmp.Or(err, ErrNoHistory)
