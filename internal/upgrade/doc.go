@@ -24,4 +24,12 @@
 //
 // Until then those seconds have no frames, and so are incomplete. Each decision is committed before anyone acts on it, and no copy is changed,
 // so any node may stop at any time. journal/upgrading-from-raft.md has the alternatives.
+//
+// # Words
+//
+//   - A row is an entry in the coordinators' store, such as a group's or the cluster's.
+//   - An old log is one of a group's Raft logs. A group may have had several in turn. A copy is what one station's disk has of a log.
+//   - A voter is a station that may have voted in a log. A keeper is any station that may have the group's old logs or frames.
+//   - A log is stopped once its old processes cannot commit. It is settled once the copy that counts is chosen and on two disks.
+//   - A log's handover is the second from which a later log, or an epoch, has the group's own cells.
 package upgrade

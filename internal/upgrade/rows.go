@@ -27,7 +27,8 @@ type raftRow struct {
 	Vouched []struct{ End, RanThrough reading.Second } // seconds in which two logs may have saved readings
 }
 
-// Group completes a group's row that was decoded from stored, if an earlier release wrote the row.
+// Group converts a group's row from before 0.8.0. g has been decoded from the bytes in stored. If it has no epochs yet, Group reads the
+// Raft fields from those bytes and fills in g.Inherited. Seconds that the old row distrusted become masks.
 func Group(g *view.Group, stored []byte) error {
 	if len(g.Epochs) > 0 || g.Inherited != nil {
 		return nil
@@ -66,9 +67,10 @@ func union(lists ...[]city.StationID) []city.StationID {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
 
-// Cluster completes the cluster's row. The result is the same at each start, until the row is stored again with it.
+// Cluster sets RowsForEachBinFrom in a cluster's row that an earlier release wrote. The result is the same at each start, until the row is
+// stored again with the field.
 //
-// History had all its rows before Recorded, and no reading can arrive in those seconds any more.
+// Recorded is early enough: history was complete before that second, and no reading can arrive in those seconds any more.
 func Cluster(c *view.Cluster) {
 	if c.RowsForEachBinFrom == 0 {
 		c.RowsForEachBinFrom = max(c.Recorded, c.First)

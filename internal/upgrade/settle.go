@@ -16,13 +16,15 @@ import (
 )
 
 const (
-	// lead is further than a copy that has not been seen can be ahead of the others, or of the clocks.
+	// lead is the margin, in seconds, that is added to the end of old logs while some evidence is missing. A copy that has not been seen
+	// cannot be that far ahead of the other copies, or of the clocks.
 	lead = limits.MaxReadingAheadMS/1000 + 2
-	// With all the evidence a group needs no lead, so it waits this long for the rest.
+	// evidenceWait is how long a group whose logs have stopped waits for the remaining reports. With them it needs no lead, and can save
+	// sooner.
 	evidenceWait = 2 * time.Second
 )
 
-// A Settler makes the coordinator's decisions about old logs, for one term.
+// A Settler makes the leading coordinator's decisions about old logs. Each new leader has a new Settler, which hears all reports afresh.
 type Settler struct {
 	view      *view.View
 	reports   map[city.StationID][]view.OldCopy
@@ -42,7 +44,8 @@ func (s *Settler) Record(id city.StationID, report *wire.OldLogs) {
 	}
 }
 
-// Decide takes the steps that the evidence allows, and reports whether that changed the row. Present is the stations' time.
+// Decide takes the next steps of the package's procedure for one group, as far as the evidence allows. It changes row in place, and reports
+// whether it did, in which case the caller must commit the row. now is a monotonic time, and present is the stations' time.
 func (s *Settler) Decide(now time.Duration, present reading.Second, id city.StationID, row *view.Group) bool {
 	before := row.Inherited
 	if before == nil {
@@ -83,7 +86,8 @@ func (s *Settler) Decide(now time.Duration, present reading.Second, id city.Stat
 	return true
 }
 
-// end returns a second from which on nothing was saved by a group, or in its cells. It is 0 if none is known yet.
+// end returns a second from which on nothing was saved by a group, or by a borrower in its cells, so that the group's first epoch can begin
+// there. It returns 0 while an old process may still commit, and for evidenceWait afterwards if reports are missing.
 func (s *Settler) end(now time.Duration, present reading.Second, id city.StationID, past *view.Inherited) reading.Second {
 	end, stopped, whole := present, true, true
 	hear := func(id city.StationID, past *view.Inherited) (borrowers []city.StationID) {
@@ -114,6 +118,8 @@ func (s *Settler) end(now time.Duration, present reading.Second, id city.Station
 	return 0
 }
 
+// settle chooses the best copy of a log that has ended, once the evidence is whole. The choice becomes final only when two disks have that
+// copy, so that the loss of one disk cannot undo it.
 func settle(log *view.OldLog, e evidence) {
 	log.Voters = union(log.Voters, e.voters) // A row of format 1 lacks the voters that were leaving.
 	if log.End == 0 || !e.whole() {
@@ -125,7 +131,7 @@ func settle(log *view.OldLog, e evidence) {
 	}
 }
 
-// handoverTo returns the second up to which a log keeps the group's cells, given its end and the next in the row. It is 0 while unknown.
+// handoverTo returns the handover of a log that ended at end, given the next log in the group's row. It returns 0 while that is unknown.
 func handoverTo(next view.OldLog, end reading.Second) reading.Second {
 	switch {
 	case next.First != end: // The log between them was lost, and may have had the cells.
@@ -175,6 +181,8 @@ func (s *Settler) Count() (inDoubt, lost int) {
 	return inDoubt, lost
 }
 
+// doubts reports whether a group has a log that is not settled, whether such a log has lost entries although all its voters have reported,
+// and which stations have yet to report.
 func (s *Settler) doubts(id city.StationID) (inDoubt, lost bool, silent []city.StationID) {
 	if past := s.view.Groups[id].Inherited; past != nil {
 		for i, log := range past.Logs {

@@ -80,8 +80,9 @@ func (s *Settler) settleNewest(id city.StationID, past *view.Inherited, row *vie
 	*newest = log
 }
 
-// Stop returns a second shortly before the old version was stopped, or 0 if that is long past or no copy tells.
-// It reports false until some group has ended its old logs, and so can save again.
+// Stop returns a second shortly before the old version was stopped. The second is 0 if no copy tells, or if the upgrade is long past, which
+// is taken to be so when at most half of the groups still have old logs. Otherwise known is false until some group has ended its old logs,
+// and so can save again.
 func (s *Settler) Stop() (stop reading.Second, known bool) {
 	inheriting := 0
 	for id, g := range s.view.Groups {

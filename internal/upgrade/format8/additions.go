@@ -6,11 +6,11 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// Relink returns the history.History.Upgrade of a view's cluster, or nil if that needs none.
+// Relink returns the function that history.History.Upgrade applies to stored rows, or nil if the view's cluster needs none.
 //
-// 0.9.0 wrote an addition only for a bin in which a later grace ended, so a row may name one that lies an hour ahead.
-// Since the upgrade, readings arrive in each bin before that too, and a reader that followed the stored link would miss them.
-// Compaction stores the new links.
+// Each row of history links, by NextArrivalMS, to the next bin in which late readings may have been added to it. 0.9.0 wrote an addition
+// only for a bin in which a later grace ended, so its link may point an hour ahead. Since the upgrade, readings arrive in each bin before
+// that too, and a reader that followed the stored link would miss them. So the function shortens the link. Compaction stores the new links.
 func Relink(v *view.View) func(*history.Bin) {
 	if v.Cluster.RowsForEachBinFrom == 0 {
 		return nil

@@ -26,8 +26,10 @@ const (
 
 const day = 24 * past.Hour
 
-// BinsAlone returns the seconds of which 0.9.0 copied bins with readings, but no archive. It had stood by then, so its own archive calls them empty.
-// Only its coordinators kept those spans, so a cluster that continues its folder must find them again. They are in its archive's first days.
+// BinsAlone returns the seconds for which 0.9.0 copied another cluster's bins with readings, but not that cluster's archive. The copying
+// cluster was running by then and got no readings, so its own archive wrongly calls those seconds empty. Only its coordinators kept a list
+// of them, so a cluster that continues its folder must find them again. They lie in the archive's first days, so the search ends with the
+// first day that has bins of the cluster's own and no such seconds.
 func BinsAlone(ctx context.Context, a *archive.Archive) (spans []view.SecondRange, _ error) {
 	midnights, err := a.Days(ctx)
 	if err != nil {

@@ -33,14 +33,14 @@ const (
 	episodesPerRecord    = 4000
 )
 
-// AlertLeftovers are episodes of one rule. Several gateways may have the same.
+// AlertLeftovers are the episodes of one rule that a gateway has found in files of 0.9.0. Several gateways may find the same episodes.
 type AlertLeftovers struct {
 	Rule     json.RawMessage `json:"rule,omitempty"`
 	Digest   string          `json:"digest"` // the start of the rule's SHA-256, in hexadecimal
 	Episodes []AlertEpisode  `json:"episodes"`
 }
 
-// ReadAlertLeftovers reads such a record.
+// ReadAlertLeftovers decodes a record whose key begins with AlertLeftoversPrefix.
 func ReadAlertLeftovers(record []byte) (l AlertLeftovers, err error) {
 	return l, unpackJSON(record, &l)
 }
@@ -75,7 +75,7 @@ func (m *AlertMover) Run(ctx context.Context, clusterID func() string) {
 	}
 }
 
-// Move moves all that is left. After an error it must be called again.
+// Move puts the episodes of all remaining files in records, and removes the files. After an error it must be called again.
 func (m *AlertMover) Move(ctx context.Context) error {
 	return errors.Join(m.moveFolder(ctx, owedFolder, readOwed), m.moveFolder(ctx, unsavedFolder, readNotes), m.moveCopies(ctx))
 }
@@ -97,6 +97,7 @@ func readNotes(file []byte) (AlertLeftovers, error) {
 	return AlertLeftovers{page.Rule, digestOf(page.Rule), page.Notes}, err
 }
 
+// put stores episodes in a record. Its key is a digest of its contents, so a repeat, or another gateway's copy, adds no second record.
 func (m *AlertMover) put(ctx context.Context, l AlertLeftovers) error {
 	text, err := json.Marshal(l)
 	if err != nil || len(l.Episodes) == 0 {
@@ -109,7 +110,8 @@ func (m *AlertMover) put(ctx context.Context, l AlertLeftovers) error {
 	return m.Put(ctx, AlertLeftoversPrefix+kind+digestOf(text), zstd.EncodeTo(nil, text))
 }
 
-// moveFolder puts a rule's files together, which follow each other by name, oldest first.
+// moveFolder moves the files of one of the gateway's folders to records, and then removes the folder. In order of name, a rule's files
+// follow each other, oldest first, so several go into one record. A file is removed only after its record is stored.
 func (m *AlertMover) moveFolder(ctx context.Context, name string, read func([]byte) (AlertLeftovers, error)) error {
 	folder := filepath.Join(m.Dir, name)
 	entries, err := os.ReadDir(folder)
@@ -154,6 +156,7 @@ func (m *AlertMover) moveFolder(ctx context.Context, name string, read func([]by
 	return os.Remove(folder)
 }
 
+// moveCopies does as moveFolder for the copies in the store of history, which all gateways share.
 func (m *AlertMover) moveCopies(ctx context.Context) error {
 	folder := path.Join(m.Cluster, copiesFolder)
 	entries, err := m.Store.List(ctx, folder)

@@ -12,7 +12,10 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// The kinds of record in which 0.9.0 kept what it knew of alerts.
+// This file decodes the records in which 0.9.0 kept the state of alerts at the coordinators. The gateway that has the duty of alerts
+// converts them to its own form, so that an upgrade neither forgets to resolve an alert that is firing nor drops one that is still owed.
+
+// The prefixes of the keys of those records, and the number of records over which a rule with a selector was spread.
 const (
 	alertStatePrefix    = "rule-state/"
 	alertReceiptsPrefix = "rule-receipts/"
@@ -29,7 +32,7 @@ func IsAlertRecord(key string) bool {
 	return slices.Contains([]string{alertStatePrefix, alertReceiptsPrefix, retiredRulePrefix, AlertLeftoversPrefix}, kind+"/")
 }
 
-// An AlertEpisode is an alert that a receiver has had, or is owed.
+// An AlertEpisode is one alert of one query, from when it began until it ended. The rule's receiver has been told of it, or is yet to be.
 type AlertEpisode struct {
 	Query   string            `json:"query"`
 	Name    string            `json:"name,omitempty"`
@@ -39,11 +42,11 @@ type AlertEpisode struct {
 	EndMS   int64             `json:"end_ms,omitempty"` // 0 while it fires
 	Reason  uint8             `json:"reason,omitempty"`
 	State   json.RawMessage   `json:"state"`
-	// Unraised says that the receiver may not have been told that it fires.
+	// Unraised says that the receiver may not have been told that the alert fires.
 	Unraised bool `json:"unraised,omitempty"`
 }
 
-// An AlertMatch is what was saved of one of a rule's queries.
+// An AlertMatch is the saved state of a rule's alerts for one of the queries that the rule watches.
 type AlertMatch struct {
 	Query string
 	State json.RawMessage // nil if only Episodes are left
@@ -52,19 +55,21 @@ type AlertMatch struct {
 	Episodes []AlertEpisode
 }
 
-// An AlertShard is the matches of one record. Each query is in the same shard as in later versions.
+// An AlertShard is the part of a rule's state that one record holds. It has nothing to do with a city's shards: a rule with a selector
+// divides its queries among alertShards records. A query has the same Index in later versions.
 type AlertShard struct {
 	Index     int
 	ThroughMS int64 // the windows up to then had been judged
 	Matches   []AlertMatch
 }
 
+// A retirement is the record of a rule that was deleted or replaced while it still owed alerts: the rule, and its last saved state.
 type retirement struct {
 	Rule  json.RawMessage `json:"rule"`
 	Saved json.RawMessage `json:"saved"`
 }
 
-// RetiredRules returns the deleted and replaced rules that still owed alerts.
+// RetiredRules returns the JSON of each deleted or replaced rule that still owed alerts.
 func RetiredRules(records map[string][]byte) (rules [][]byte) {
 	for _, key := range slices.Sorted(maps.Keys(records)) {
 		var r retirement
@@ -75,7 +80,8 @@ func RetiredRules(records map[string][]byte) (rules [][]byte) {
 	return rules
 }
 
-// savedAlerts is the state of one query's alerts, as 0.9.0 stored it.
+// savedAlerts is the state of one query's alerts, as 0.9.0 stored it. Speed and Data are the episodes of speedAlert and noDataAlert. The
+// Foreign fields are episodes of the same alerts that other gateways had raised. CreatedMS is when the rule was created.
 type savedAlerts struct {
 	CreatedMS    int64          `json:"created_ms"`
 	EndMS        int64          `json:"end_ms"`
@@ -92,6 +98,7 @@ type savedEpisode struct {
 	Firing  bool  `json:"firing"`
 }
 
+// readMatch decodes one query's savedAlerts, and lists its ended and firing episodes in the match.
 func readMatch(query string, record json.RawMessage) (m AlertMatch, saved savedAlerts, err error) {
 	if err = json.Unmarshal(record, &saved); err != nil {
 		return m, saved, err
@@ -111,7 +118,8 @@ func readMatch(query string, record json.RawMessage) (m AlertMatch, saved savedA
 	return m, saved, nil
 }
 
-// AlertsOfQueryRule returns what the records have of a rule for one query, which is one shard or none.
+// AlertsOfQueryRule returns the saved state of a rule that watches a single query, whether the rule stands or is retired. The result has
+// one shard, or none if nothing was saved. A rule is named by its id and its time of creation, since ids can be used again.
 func AlertsOfQueryRule(records map[string][]byte, id string, createdMS int64, query string) ([]AlertShard, error) {
 	var retired retirement
 	_ = json.Unmarshal(records[fmt.Sprint(retiredRulePrefix, createdMS, "-", id)], &retired) // A rule that stands has none.
@@ -130,7 +138,8 @@ func AlertsOfQueryRule(records map[string][]byte, id string, createdMS int64, qu
 	return nil, nil
 }
 
-// AlertsOfSelectorRule returns what the records have of a rule with a selector. Each is a line of JSON, and then the compressed states.
+// AlertsOfSelectorRule returns the saved state of a rule that watches the queries of a selector. Each of its records is a line of JSON, and
+// then the queries' states, compressed. If some cannot be read, it returns the rest together with the first error.
 func AlertsOfSelectorRule(records map[string][]byte, id string, createdMS int64) (shards []AlertShard, err error) {
 	for i := range alertShards {
 		record := records[fmt.Sprint(alertStatePrefix, createdMS, "-", id, "\t", i)]

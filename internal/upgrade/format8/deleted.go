@@ -23,7 +23,8 @@ import (
 // The end of those bins follows, in hexadecimal.
 const unrecordedPrefix = "unrecorded-queries/"
 
-// UnrecordedQueries returns the keys of some of those records, and their queries.
+// UnrecordedQueries returns the keys of the first few records with the unrecordedPrefix, and the deleted queries in those records. The
+// number is limited so that one commit can replace them.
 func UnrecordedQueries(v *view.View) (keys []string, deleted []view.Deleted) {
 	for key := range v.Records {
 		if strings.HasPrefix(key, unrecordedPrefix) {
@@ -48,7 +49,7 @@ func earliestDeletion(times schedule.Schedule, end reading.Second) int64 {
 	return times.SealTime(end - 1)
 }
 
-// decodeQueries reads packed queries, each after its length, as far as they are sound.
+// decodeQueries reads packed queries, each after its length. It skips a query that is malformed, and stops at a length that is.
 func decodeQueries(data []byte) (queries []*view.Query) {
 	for {
 		size, n := binary.Uvarint(data)
@@ -62,9 +63,10 @@ func decodeQueries(data []byte) (queries []*view.Query) {
 	}
 }
 
-// MigrateDefinitions moves what three folders of the store said of queries into its definitions. Any number of gateways may do so at once.
+// MigrateDefinitions converts the three folders of the store in which 0.9.0 described queries to history's definitions. Any number of
+// gateways may do so at once.
 func MigrateDefinitions(ctx context.Context, h *history.History, times schedule.Schedule) error {
-	// _deleted had a description for each deleted query. It stayed until a removal of the history had ended.
+	// _deleted had a file that described each deleted query. The file stayed until the query's history had been removed.
 	err := migrateFolder(ctx, h, "_deleted", func(_ string, data []byte) []history.Definition {
 		d := new(history.Deleted)
 		if json.Unmarshal(data, d) != nil {
@@ -76,7 +78,7 @@ func MigrateDefinitions(ctx context.Context, h *history.History, times schedule.
 	if err != nil {
 		return err
 	}
-	// _standing had lists of descriptions, for a store that is put back.
+	// _standing had lists that described the standing queries, in case the store was restored for another cluster.
 	err = migrateFolder(ctx, h, "_standing", func(_ string, data []byte) (all []history.Definition) {
 		var descriptions []*history.Deleted
 		if json.Unmarshal(data, &descriptions) != nil {
@@ -90,7 +92,8 @@ func MigrateDefinitions(ctx context.Context, h *history.History, times schedule.
 	if err != nil {
 		return err
 	}
-	// _unmended had the rows of deleted queries, to mend their history from the archive. They stayed when that was removed.
+	// _unmended had the rows of deleted queries, to mend their history from the archive. The rows stayed even after that history was removed,
+	// so only queries that still have a definition are taken.
 	return migrateFolder(ctx, h, "_unmended", func(name string, data []byte) (all []history.Definition) {
 		var end reading.Second
 		_, _ = fmt.Sscanf(name, "s%d-", &end)
@@ -104,11 +107,13 @@ func MigrateDefinitions(ctx context.Context, h *history.History, times schedule.
 // A filter returns which of some definitions are to be stored.
 type filter func(context.Context, *history.History, []history.Definition) ([]history.Definition, error)
 
+// withoutRemoved is a filter that drops the queries whose history has been removed.
 func withoutRemoved(ctx context.Context, h *history.History, all []history.Definition) ([]history.Definition, error) {
 	removed, err := h.Tombstones(ctx)
 	return slices.DeleteFunc(all, func(d history.Definition) bool { return slices.Contains(removed, d.Description.FirstGeneration) }), err
 }
 
+// onlyDefined is a filter that keeps the queries which already have a definition in the store.
 func onlyDefined(ctx context.Context, h *history.History, all []history.Definition) ([]history.Definition, error) {
 	defined, err := h.Defined(ctx)
 	return slices.DeleteFunc(all, func(d history.Definition) bool { return !defined[d.Query.HistoryKey()] }), err

@@ -16,17 +16,20 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// Without the old cluster's folder nothing shows which bins lack its readings. So all that may are masked, by what its restore left in the new one:
+// This file is the fallback of sharedbins.go, for an old cluster whose folder is gone from the store. Nothing then shows exactly which bins
+// lack the old cluster's readings. So every bin that may lack some is masked, going by the traces that 0.9.0 left in the new cluster's
+// folder when it copied the history:
 //
-//   - With archives, a file in the OverlapFolder for each hour in which both clusters ran.
-//   - Without, a row for each bin in which the old one had the most. Once senders were split, nothing says when that ended.
+//   - If the clusters had archives, there is a file in the OverlapFolder for each hour in which both ran.
+//   - If not, there is a row with the sharedManifest for each bin in which the old cluster had more readings than the new. Nothing says
+//     when the senders stopped being split between the two, so the mask runs from the first such row to the end of the folder.
 //
-// A move in which the senders all switched at once leaves at most one such row, straight after the copies, and gets no mask.
+// A move in which the senders all switched at once leaves at most one such row, straight after the copied rows, and gets no mask.
 
 // sharedManifest marks a row of this cluster's readings, in a bin in which 0.9.0 knew that another cluster had readings too.
 const sharedManifest = "shared"
 
-// A source is what the name of a file in the OverlapFolder has of the other cluster's id.
+// A source is the hash by which the name of a file in the OverlapFolder identifies the other cluster.
 type source uint64
 
 func sourceOf(cluster string) source { return source(xxhash.Sum64String(cluster)>>34 + 1) }
@@ -34,8 +37,8 @@ func sourceOf(cluster string) source { return source(xxhash.Sum64String(cluster)
 // A seenBin is what a folder has of one bin, in all queries.
 type seenBin struct {
 	length  reading.Second
-	sources []source // of its rows with readings
-	own     bool     // one of those is not a copy
+	sources []source // the clusters that recorded its rows with readings
+	own     bool     // this cluster has itself recorded a row with readings
 	copied  bool     // it has some other cluster's row
 	shared  bool
 }
@@ -95,8 +98,9 @@ func hoursOfGone(ctx context.Context, h *history.History, comparable map[string]
 	return hours, walk(path.Join(h.Cluster, OverlapFolder), daysAndHomes)
 }
 
-// readMove reads a folder's days until one has only the cluster's own rows, and none of some hours is later.
-// It reports whether any row was copied from a day that cannot be compared.
+// readMove returns what a folder has of each bin during the move, by the bin's start. It reads day by day, until a day has only the
+// cluster's own rows and is later than all of hours. someGone says that a row was copied from a cluster whose folder no longer has that
+// day.
 func readMove(ctx context.Context, h *history.History, comparable map[string][]reading.Second, hours map[reading.Second][]source) (_ map[reading.Second]*seenBin, someGone bool, _ error) {
 	midnights, err := h.Days(ctx)
 	bins, lastHour := map[reading.Second]*seenBin{}, slices.Max(append(slices.Collect(maps.Keys(hours)), 0))

@@ -16,7 +16,8 @@ import (
 // The files are read where they are. Moving their notes would mean rewriting the archive's files under their own names.
 const OverlapFolder = "_overlap"
 
-// Overlap returns a block that lacks what only another cluster had of a want, or nil if none is known to have run in its hour.
+// Overlap returns a block without readings, whose notes say in which cells and seconds of want only another cluster had readings. Spans
+// that were imported into the archive are left out. It returns nil if no other cluster is known to have run in that hour.
 func Overlap(ctx context.Context, l *archive.Listing, cluster string, want archive.Want) (*past.Block, error) {
 	top, day := path.Join(cluster, OverlapFolder), dayFolder(want.From)
 	days, err := l.Entries(ctx, top)

@@ -15,18 +15,20 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// Where two clusters of 0.9.0 had readings at once, the new one kept its own bins and archive, and called them complete.
-// Only the old one's folder shows which those are. They are masked once, so that an operator who knows better can lift that.
-// If that folder is gone, all that may be among them are (gonefolder.go).
+// During a move between two clusters of 0.9.0, each may have got a part of the readings. The new cluster kept its own bins and archive of
+// that time, and called them complete although they lack the old cluster's part. This file finds those bins by comparing the two clusters'
+// folders in the store. They are masked only once, so that an operator who knows better can lift the masks. If the old folder is gone,
+// gonefolder.go finds all bins that may be affected.
 const (
-	// comparedFolder has the comparedFile of a cluster that has its masks for those bins.
+	// The comparedFile, in the comparedFolder, says that a cluster already has its masks for those bins.
 	comparedFolder, comparedFile = "_owner", "compared"
 	// mostSharedSpans leaves a group room for other masks.
 	mostSharedSpans = 8
 )
 
-// SharedBins returns the seconds of the bins that may lack readings of a cluster from which 0.9.0 copied history, unless NoteCompared has been called.
-// The history's store must be as it is, without earlier folders.
+// SharedBins returns the seconds of the bins that may lack readings of a cluster from which 0.9.0 copied history. If NoteCompared has been
+// called, it returns no seconds, and compared is true. h must be the cluster's own history, without the earlier histories that it
+// continues.
 func SharedBins(ctx context.Context, h *history.History) (spans []view.SecondRange, compared bool, _ error) {
 	notes, err := h.Store.List(ctx, path.Join(h.Cluster, comparedFolder))
 	compared = slices.ContainsFunc(notes, func(e store.Entry) bool { return e.Name == comparedFile })
@@ -61,7 +63,8 @@ func SharedBins(ctx context.Context, h *history.History) (spans []view.SecondRan
 	return joined(append(bins, unsure...)), false, nil
 }
 
-// isFailure spares what is not this cluster's to read, such as lost+found or another city's folder.
+// isFailure reports whether an error should stop the comparison. A refused permission does not: the store may have folders that are not
+// this cluster's to read, such as lost+found or another city's.
 func isFailure(err error) bool { return err != nil && !errors.Is(err, fs.ErrPermission) }
 
 // NoteCompared says that the masks of SharedBins are in the store.
@@ -69,7 +72,8 @@ func NoteCompared(ctx context.Context, h *history.History) error {
 	return h.Store.Write(ctx, path.Join(h.Cluster, comparedFolder, comparedFile), nil)
 }
 
-// joined closes the gaps of under an hour, and then the shortest, until few enough spans are left.
+// joined merges bins into at most mostSharedSpans spans. It closes the gaps of under an hour, and doubles that length until few enough
+// spans are left.
 func joined(bins []view.SecondRange) (spans []view.SecondRange) {
 	slices.SortFunc(bins, func(a, b view.SecondRange) int { return int(a.From - b.From) })
 	for gap := reading.Second(3600); spans == nil && len(bins) > 0 || len(spans) > mostSharedSpans; gap *= 2 {
@@ -93,6 +97,7 @@ func originOf(h *history.History, b *history.Bin) string {
 	return h.Cluster
 }
 
+// originsOn returns the clusters that recorded the rows of one day in a folder.
 func originsOn(ctx context.Context, h *history.History, midnight reading.Second) (map[string]bool, error) {
 	origins := map[string]bool{}
 	return origins, h.Recorded(ctx, midnight, midnight+day, func(b *history.Bin) {
@@ -102,7 +107,9 @@ func originsOn(ctx context.Context, h *history.History, midnight reading.Second)
 	})
 }
 
-// sharedWith reads the days that two folders have, from the last back to where the first was only a copy of the other.
+// sharedWith returns the bins of h that lack readings which only the other cluster had. days are the midnights of the other's folder.
+// Folders whose first common day has no rows of a common origin are unrelated. Otherwise it compares the common days from the last one
+// backwards, until h has nothing but copies of the other's rows.
 func sharedWith(ctx context.Context, h, other *history.History, days []reading.Second) ([]view.SecondRange, error) {
 	if len(days) == 0 {
 		return nil, nil
@@ -143,13 +150,14 @@ func sharedWith(ctx context.Context, h, other *history.History, days []reading.S
 	return c.shared(), nil
 }
 
-// A comparison is of all queries' rows together, since a restore may have changed their ids.
+// A comparison sets two folders' totals side by side, bin by bin. The totals are over all queries, since a restore may have changed the
+// queries' ids.
 type comparison struct {
 	own, other  *history.History
 	bins        map[reading.Second]*comparedBin // by start
 	length      reading.Second
 	end         reading.Second // of the last bin that the other has recorded
-	firstCopied reading.Second // 0 if none was
+	firstCopied reading.Second // the first bin that was copied from the other; 0 if none was
 }
 
 type totals struct{ count, sum uint64 }
@@ -158,8 +166,8 @@ type totals struct{ count, sum uint64 }
 type comparedBin struct {
 	theirs, ours totals
 	copied       bool // this cluster has some of the other's rows
-	recorded     bool // and some that are not
-	hasReadings  bool // in the latter
+	recorded     bool // this cluster has rows that are not copied from the other
+	hasReadings  bool // those recorded rows have readings
 }
 
 func (c *comparison) at(start reading.Second) *comparedBin {
@@ -169,6 +177,7 @@ func (c *comparison) at(start reading.Second) *comparedBin {
 	return c.bins[start]
 }
 
+// readTheirs adds up the rows that the other cluster itself recorded on one day, and reports whether there were any.
 func (c *comparison) readTheirs(ctx context.Context, midnight reading.Second) (ran bool, _ error) {
 	err := c.other.RecordedOnce(ctx, midnight, func(b *history.Bin) {
 		if originOf(c.other, b) == c.other.Cluster {
@@ -181,6 +190,7 @@ func (c *comparison) readTheirs(ctx context.Context, midnight reading.Second) (r
 	return ran, err
 }
 
+// readOurs adds up this cluster's rows of one day, and reports whether there were some and all were copied from the other.
 func (c *comparison) readOurs(ctx context.Context, midnight reading.Second) (onlyCopies bool, _ error) {
 	var anyCopied, anyRecorded bool
 	err := c.own.RecordedOnce(ctx, midnight, func(b *history.Bin) {
@@ -198,7 +208,8 @@ func (c *comparison) readOurs(ctx context.Context, midnight reading.Second) (onl
 	return anyCopied && !anyRecorded, err
 }
 
-// shared returns nothing for a cluster that only began with the same history, such as one for trials.
+// shared returns the bins in which the other cluster had readings that this one may lack. It returns none if no row was copied from the
+// other: the two then only began with the same history, as a cluster for trials may.
 func (c *comparison) shared() (spans []view.SecondRange) {
 	if c.firstCopied == 0 {
 		return nil

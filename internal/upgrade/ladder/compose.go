@@ -11,13 +11,17 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
+// This file builds the frames that a Proxy gives to its merger: a second's first frame, with the readings of 0.9.0's later frames added as
+// delayed readings.
+
 // A composition is the later frames whose readings arrive in a second.
 type composition struct {
 	arrival reading.Second
 	frames  []later
 }
 
-// compose returns the encoded frames of a second. The first has the old readings that arrive in it.
+// compose returns the encoded frames of a second of arrival, cut down to the fetch's cells. There is one frame, unless the second is from
+// before 0.8.0. The first frame has the old readings that arrive in the second.
 func (f *fetch) compose(c *city.City, second composition) (encoded [][]byte) {
 	frames := f.first[second.arrival]
 	if len(frames) == 0 {
@@ -43,6 +47,8 @@ func unobserved(c *city.City, id city.StationID, second reading.Second) frame.Fr
 	return f
 }
 
+// addDelayed adds the readings of a second's later frames to whole.Delayed, with their ages. Of the home's later frame it takes the home's
+// own cells. Of a borrower's it takes only the cells that this home had lent, since the others belong in other homes' frames.
 func (f *fetch) addDelayed(c *city.City, whole *frame.Frame, second composition) {
 	cells := byCell{}
 	for _, s := range whole.Delayed {
@@ -78,7 +84,7 @@ func (r row) compare(other row) int {
 // byCell collects the readings of a frame.
 type byCell map[grid.Cell][]row
 
-// addShare gives an age to readings that have none.
+// addShare adds a share's readings. If the share has no column of ages, they all get the given age.
 func (cells byCell) addShare(s *frame.Share, age uint16) {
 	rows := cells[s.Cell]
 	for i, speed := range s.Speeds {
@@ -90,7 +96,8 @@ func (cells byCell) addShare(s *frame.Share, age uint16) {
 	cells[s.Cell] = rows
 }
 
-// shares returns the same bytes in whichever order the readings were added. The shares have ages unless all ages are 0.
+// shares returns a share for each cell. The readings are sorted, so that every node makes the same bytes in whichever order it added them.
+// A share has ages unless they are all 0.
 func (cells byCell) shares() (shares []frame.Share) {
 	for _, cell := range slices.Sorted(maps.Keys(cells)) {
 		s, rows := frame.Share{Cell: cell, Slots: reading.AllSlots}, cells[cell]

@@ -9,6 +9,13 @@
 //   - On a merger, a [Proxy] fetches the later frames, and gives the merger ordinary frames that have their readings.
 //
 // Both have nothing to do once the old epochs have left the view. journal/opening-later-graces.md has the alternatives.
+//
+// The package uses these words:
+//
+//   - An old epoch is one that 0.9.0 or an earlier release began, and an old reading is one that such an epoch saved.
+//   - A reading's own second is that of its timestamp. A grace's delay is by how many seconds it ends after the first grace.
+//   - A reading's due second is its own second plus the delay of the grace in which it was saved.
+//   - A second's first frame has its punctual readings. Each later frame has its readings of one later grace.
 package ladder
 
 import (
@@ -21,7 +28,8 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// Graces returns the later graces of the old epochs in a view. A group that had not taken one up may have lent slots to one that had.
+// Graces returns the later graces of the old epochs in a view. All groups get the longest list that any epoch has, because a group that had
+// not yet taken up a grace may have lent slots to a group that had.
 func Graces(v *view.View) []schedule.Grace {
 	var longest []reading.Second
 	for _, g := range v.Groups {
@@ -34,14 +42,14 @@ func Graces(v *view.View) []schedule.Grace {
 	return slices.DeleteFunc(slices.Clone(v.City.Schedule.Later()), func(g schedule.Grace) bool { return !slices.Contains(longest, g.Delay) })
 }
 
-// A Group is the old seconds of one group.
+// A Group describes the seconds of one group's old epochs, and maps their readings to seconds of arrival.
 type Group struct {
 	graces []schedule.Grace
 	row    view.Group
 
-	last   reading.Second // the newest that an old epoch is known to have sealed
-	closed bool           // none has sealed a later one
-	next   reading.Second // the first of a new epoch, or 0 if the view has none
+	last   reading.Second // the newest second that an old epoch is known to have sealed
+	closed bool           // all old epochs are closed, so last is final
+	next   reading.Second // the first second of the first new epoch, or 0 if the view has none
 }
 
 // Of returns a group's old seconds, given the view's Graces. It reports false if there are none.
@@ -82,9 +90,9 @@ func (g Group) End() reading.Second {
 	return g.next
 }
 
-// Arrival returns the second in which an old reading counts, given its own and the one in which the group logged it.
-// It is in the frames of its home, whose new epoch may have begun in another second than a borrower's.
-// It reports false while the second depends on an epoch that the view lacks.
+// Arrival returns the second of arrival of an old reading, given its own second and the second in which g logged it. home is the home of
+// the reading's cell, or the zero Group for g itself. The reading counts in the home's frames, so the limit is the home's first new epoch,
+// which may have begun in another second than a borrower's. known is false while the result depends on an epoch that the view lacks.
 func (g Group) Arrival(home Group, own, logged reading.Second) (arrival reading.Second, known bool) {
 	if home.graces == nil {
 		home = g
@@ -101,7 +109,8 @@ func (g Group) Delays() (delays []reading.Second) {
 	return delays
 }
 
-// graceOf returns the delay of the grace in which a reading was saved. Its own second's epoch decides which there were.
+// graceOf returns the delay of the grace in which a reading was saved, given its own second and the second in which it was logged. The
+// epoch of the own second decides which graces there were.
 func (g Group) graceOf(own, logged reading.Second) reading.Second {
 	if logged <= own {
 		return 0
@@ -114,7 +123,7 @@ func (g Group) graceOf(own, logged reading.Second) reading.Second {
 	return logged - own
 }
 
-// has reports whether a second had a grace: its epoch did, or if it has no epoch, the one before.
+// has reports whether a later grace applied to a second. That goes by the second's epoch or, between epochs, by the one before.
 func (g Group) has(own reading.Second, grace schedule.Grace) bool {
 	for _, e := range slices.Backward(g.row.Epochs) {
 		if e.First != 0 && e.First <= own { // A group's first epoch has no members, and lists no graces.

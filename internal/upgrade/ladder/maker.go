@@ -20,7 +20,7 @@ const (
 	firstRetry, maxRetry = time.Second, 30 * time.Second
 )
 
-// Stores are a station's frames and arrivals. Their seconds are due seconds.
+// Stores are a station's stores of frames and arrivals. Has and Oldest name a later frame by its due second.
 type Stores interface {
 	Has(series wire.Series, due reading.Second) bool
 	Oldest(series wire.Series) reading.Second
@@ -41,9 +41,10 @@ type Maker struct {
 	busy   bool // One pass runs at a time, which bounds the memory.
 }
 
+// progress is how far a Maker has got with one group.
 type progress struct {
 	Group
-	needed   reading.Second // the oldest whose arrivals may be needed
+	needed   reading.Second // the oldest second whose arrivals may be needed; ownership.Forever once all frames are made
 	stalled  bool           // the last pass left frames missing, and made none
 	retryAt  time.Duration
 	interval time.Duration
@@ -116,6 +117,7 @@ func (m *Maker) missing(id city.StationID, g Group) (frames []later) {
 	return frames
 }
 
+// step reads the next few seconds of a pass in the background, stores the frames that they complete, and goes on until the pass is over.
 func (m *Maker) step(p *progress, walk *pass) {
 	if walk.next < walk.oldest {
 		m.finish(p, walk)
@@ -131,7 +133,8 @@ func (m *Maker) step(p *progress, walk *pass) {
 	})
 }
 
-// finish lets arrivals go once the frames that were made of them are durable.
+// finish ends a pass, and sets the time of the next. It raises needed only once the new frames are durable: the station may then delete the
+// arrivals, from which alone a frame could be made again after a crash.
 func (m *Maker) finish(p *progress, walk *pass) {
 	m.stores.Sync(func(now node.Now, err error) {
 		missing := m.missing(walk.id, p.Group)

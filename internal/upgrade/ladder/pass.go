@@ -13,9 +13,10 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// 0.9.0 logged every copy of a delayed reading, and the first copy stands. So a pass reads the arrivals from the newest to the
-// oldest. It keeps the readings that were logged in the graces of missing frames, and strikes each out when it meets a copy in
-// an earlier grace. When it has reached a second, that second's frames are known.
+// A pass makes a group's missing later frames from its arrivals. 0.9.0 logged every copy of a delayed reading, and only the first copy
+// counts. So a pass reads the arrivals from the newest second to the oldest. It keeps the readings that were logged in the graces of
+// missing frames, and moves a reading to an earlier grace when it meets a copy there. When the pass has reached a second, it has seen every
+// copy of that second's readings, and can make that second's later frames.
 
 // A Second is what a station has of one of a group's old seconds.
 type Second struct {
@@ -28,7 +29,7 @@ type Second struct {
 // maxKept bounds the readings that a pass keeps, at about 80 bytes each. It leaves older seconds to a further pass.
 var maxKept = 1 << 20
 
-// A pass can run in the background.
+// A pass is one such walk, from next down to oldest. It has its own state, so it can run in the background.
 type pass struct {
 	Group
 	city *city.City
@@ -36,7 +37,7 @@ type pass struct {
 
 	seconds      map[reading.Second]*wantedSecond
 	next, oldest reading.Second
-	lacking      reading.Second // the last second passed of which something is missing
+	lacking      reading.Second // the oldest second passed whose arrivals may be incomplete; no frame that needs it is made
 	kept, made   int
 }
 
@@ -44,16 +45,17 @@ type pass struct {
 type wantedSecond struct {
 	delays []reading.Second
 	copies map[identity]firstCopy
-	lots   map[lot]reading.Second // and the delay of the grace in which each was shed
+	lots   map[lot]reading.Second // the shed lots, each with the delay of the grace in which it was shed
 	logged int                    // readings, with repeats
 }
 
+// An identity is what all copies of a reading have in common within its own second.
 type identity struct {
 	vehicle, placeAndTime uint64
 	block                 packed.Block
 }
 
-// A firstCopy is the earliest that the pass has met.
+// A firstCopy is the earliest copy of a reading that the pass has met so far.
 type firstCopy struct {
 	record packed.Record
 	delay  reading.Second // of its grace
@@ -80,7 +82,7 @@ func newPass(c *city.City, id city.StationID, g Group, missing []later) *pass {
 	return p
 }
 
-// takeDownTo takes the next seconds, and returns the frames that they complete.
+// takeDownTo goes through the seconds from p.next down to from, and returns the later frames that they complete.
 func (p *pass) takeDownTo(from reading.Second, read map[reading.Second]Second) (frames [][]byte) {
 	for ; p.next >= from; p.next-- {
 		second, hasFrame := read[p.next]
@@ -107,7 +109,8 @@ func (p *pass) takeDownTo(from reading.Second, read map[reading.Second]Second) (
 	return frames
 }
 
-// lacks reports whether something may have been logged in the next second that was not read.
+// lacks reports whether the group may have logged something in the second p.next that the station could not read. A later frame whose grace
+// spans that second would then miss readings.
 func (p *pass) lacks(second Second, hasFrame bool) bool {
 	i, coverage := epoch.Locate(p.row.Epochs, p.next)
 	if coverage == epoch.Empty || p.next < p.row.First || p.row.Inherits(p.next) {
@@ -123,6 +126,7 @@ func (p *pass) drop(own reading.Second) {
 	}
 }
 
+// takeBatch takes a batch that was logged in the second p.next, from its last reading to its first.
 func (p *pass) takeBatch(b packed.Batch) {
 	for i := b.Len() - 1; i >= 0; i-- {
 		own := b.SecondOf(i)
@@ -157,7 +161,7 @@ func (p *pass) takeLots(rows []byte) {
 	}
 }
 
-// frame returns one of the next second's later frames.
+// frame returns the later frame of the second p.next for the grace with some delay.
 func (p *pass) frame(wanted *wantedSecond, delay reading.Second, transfers []frame.Transfer) []byte {
 	cells := byCell{}
 	for key, c := range wanted.copies {
@@ -171,7 +175,8 @@ func (p *pass) frame(wanted *wantedSecond, delay reading.Second, transfers []fra
 	return f.Encode()
 }
 
-// shedIn returns the share that was shed in a grace. A lot was saved after all if the readings that it names were.
+// shedIn returns the fraction of the second's readings that was shed in a grace. A lot does not count if all the readings that it names
+// were saved by the end of that grace, since its sender then offered it again.
 func (w *wantedSecond) shedIn(delay reading.Second) reading.Share {
 	if !slices.Contains(slices.Collect(maps.Values(w.lots)), delay) {
 		return 0

@@ -20,7 +20,8 @@ const (
 	ownID = 1 << 63
 )
 
-// A Proxy is a merger's node.Env. It answers the merger's fetches of the seconds in which old readings arrive.
+// A Proxy wraps a merger's node.Env, so that the merger need know nothing of later frames. It intercepts the merger's fetches of the
+// seconds in which old readings arrive, fetches their first and later frames from the stations, and replies with ordinary frames.
 type Proxy struct {
 	node.Env
 	deliver func(now node.Now, from string, m *wire.FetchReply)
@@ -115,7 +116,7 @@ func (p *Proxy) Receive(from string, m *wire.FetchReply) bool {
 	return true
 }
 
-// take keeps a frame if it was asked for.
+// take keeps a frame of a reply, unless it is malformed or is not among those that the request asked for.
 func (f *fetch) take(encoded []byte) {
 	decoded, err := frame.Decode(slices.Clone(encoded))
 	switch asked := f.asked; {
@@ -149,7 +150,8 @@ func (p *Proxy) forget(f *fetch) {
 	p.fetches = slices.DeleteFunc(p.fetches, func(other *fetch) bool { return other == f })
 }
 
-// goOn ends a fetch's request, which was answered up to a second. It sends the next one, or else the reply.
+// goOn ends a fetch's present request, which was answered or given up for the seconds up to through. It sends the next request or, if no
+// station is left to ask, replies to the merger.
 func (p *Proxy) goOn(f *fetch, through reading.Second) {
 	for {
 		for own := f.asked.From; own <= through && f.asked.Delay > 0; own++ {
@@ -168,7 +170,8 @@ func (p *Proxy) goOn(f *fetch, through reading.Second) {
 	p.reply(f)
 }
 
-// nextRequest asks for the first later frame that is missing and that a station may still have, and for the frames that follow it.
+// nextRequest returns a request for the first later frame that is missing and that a station may still have, and for the missing frames
+// that directly follow it. It reports false if there is none.
 func (p *Proxy) nextRequest(f *fetch) (peer string, m wire.FetchRequest, ok bool) {
 	for arrival := f.From; arrival <= f.To; arrival++ {
 		needed, _ := p.needed(f, arrival)
@@ -191,7 +194,7 @@ func (p *Proxy) nextRequest(f *fetch) (peer string, m wire.FetchRequest, ok bool
 	return peer, m, ok
 }
 
-// holders returns the stations that are believed about a group, beginning with one if it is among them.
+// holders returns the stations to ask for a group's frames, without banned ones. The preferred station comes first, if it is among them.
 func (p *Proxy) holders(id city.StationID, preferred string) (names []string) {
 	row := p.view.Groups[id]
 	for _, station := range slices.Concat(row.Members, row.Leaving) {
@@ -235,7 +238,8 @@ func (p *Proxy) mayHaveBorrowed(l later) bool {
 	return !isOld || !g.closed || g.mayHaveReadings(l.own, grace)
 }
 
-// reply answers with the seconds of which nothing is missing.
+// reply answers the merger with the seconds for which the fetch has every needed frame. Other seconds are left out, since a frame that
+// lacked some old readings would be counted as complete.
 func (p *Proxy) reply(f *fetch) {
 	var seconds []composition
 	for arrival := f.From; arrival <= f.To; arrival++ {

@@ -12,8 +12,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// The copy that the coordinators choose may be on one disk only. Before anything depends on it, another voter fetches it.
-// It answers resends, so a voter that lacks it also fetches it later, until the resend horizon has passed.
+// This file copies an old log from one station to another. The copy that the coordinators choose may be on one disk only, and the log is
+// not settled until another voter has fetched it. The chosen copy also answers resends, so a voter that lacks it still fetches it
+// afterwards, until the resend horizon has passed.
 
 const (
 	chunkBytes = 64 << 10
@@ -38,6 +39,7 @@ func (l *Logs) find(id logID, last view.OldPosition) *held {
 	return nil
 }
 
+// fetchChosen asks for each chosen copy that this station needs and lacks, and drops the other fetches. It also updates l.unsettled.
 func (l *Logs) fetchChosen(horizon reading.Second) {
 	l.unsettled = false
 	for _, group := range slices.Sorted(maps.Keys(l.view.Groups)) {
@@ -58,6 +60,7 @@ func (l *Logs) fetchChosen(horizon reading.Second) {
 	}
 }
 
+// ask sends or repeats the request for the next chunk of a chosen copy, and turns to another voter if the present one does not reply.
 func (l *Logs) ask(id logID, log view.OldLog) {
 	f := l.fetches[id]
 	if f != nil && f.done {
@@ -91,7 +94,7 @@ func (l *Logs) Receive(from string, m wire.Message) bool {
 	return true
 }
 
-// serve answers only the log's voters, since it names vehicles.
+// serve sends one chunk of a copy. It answers only the log's voters, since a log has vehicles' ids. An empty chunk marks the end.
 func (l *Logs) serve(to string, m *wire.OldLogRequest) {
 	id := logID{m.Group, m.Number}
 	c, log := l.find(id, m.Last), l.rowOf(id)
@@ -106,6 +109,8 @@ func (l *Logs) serve(to string, m *wire.OldLogRequest) {
 	}
 }
 
+// take adds a chunk to a fetch and asks for the next. After the last chunk it checks the copy and writes it to the disk. Only then does the
+// station hold the copy, and report it.
 func (l *Logs) take(f *fetch, chunk []byte) {
 	if len(chunk) > 0 {
 		f.data = append(f.data, chunk...)
@@ -118,7 +123,8 @@ func (l *Logs) take(f *fetch, chunk []byte) {
 		f.tries = triesEach
 		return
 	}
-	// The sender may have begun from another's snapshot, so that this disk alone has some earlier readings.
+	// The sender's copy may begin with a later snapshot than this station's own. This disk may then be the only one with the readings before
+	// that snapshot, so the own copy's entries are put in front.
 	for _, own := range l.copies {
 		earlier := own.record
 		earlier.Entries = slices.Clone(own.Entries)

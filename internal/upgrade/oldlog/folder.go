@@ -16,8 +16,12 @@ import (
 	"github.com/gridline/gridline/internal/platform/folderid"
 )
 
-// A logCopy is a snapshot and all the entries after it. Each has a file of its own, so that it can be sent and deleted by itself.
-// That holds its CBOR, and a CRC-32C.
+// This file converts a station's folders when it starts. It splits the shared write-ahead log of the Raft releases into a file for each
+// copy, and rewrites the files of frames that have format 1. Each step writes the new files before it removes the old, so a crash loses
+// nothing, and the next start goes on.
+
+// A logCopy is a station's copy of one old log: a snapshot and all the entries after it. Each copy has a file of its own, so that it can be
+// sent and deleted by itself. The file holds the copy in CBOR, and then a CRC-32C. Format1 says that the log has folder format 1.
 type logCopy struct {
 	record
 	Format1 bool `cbor:"40,keyasint"`
@@ -47,10 +51,11 @@ func withSuffix(names []string, suffix string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasSuffix(name, suffix) })
 }
 
-// splitMark says that every copy has its file, so that what a crash has left of the segments is not read as all of them.
+// splitMark names a file that exists from when every copy has its own file until all segments of the write-ahead log are removed. Without
+// it, a restart in between would take the remaining segments for the whole log, and make copies that lack entries.
 const splitMark = "wal-is-split"
 
-// splitWAL replaces the write-ahead log in a folder by a file for each copy.
+// splitWAL replaces the write-ahead log in a folder by a file for each copy. It does nothing if the folder has no such log.
 func splitWAL(folder disk.Folder, station city.StationID) error {
 	names, err := folder.List()
 	segments, split := withSuffix(names, walSuffix), slices.Contains(names, splitMark)
@@ -75,6 +80,7 @@ func splitWAL(folder disk.Folder, station city.StationID) error {
 	return remove(folder, splitMark)
 }
 
+// remove removes files, and syncs the folder so that they stay removed.
 func remove(folder disk.Folder, names ...string) (err error) {
 	for _, name := range names {
 		err = errors.Join(err, folder.Remove(name))
@@ -85,8 +91,10 @@ func remove(folder disk.Folder, names ...string) (err error) {
 	return err
 }
 
-// readCopies returns the copies of old logs that are intact. If an operator has marked the folder as
-// restored, it writes the mark into the copies, since the station is about to remove the mark's file.
+// readCopies returns the intact copies in a folder, and removes the files of damaged and half-written ones.
+//
+// If an operator has marked the folder as restored from a backup, its copies may lack committed entries. readCopies then sets Short in each
+// copy's file, because the station is about to remove the operator's mark, and the coordinators must not trust those copies later.
 func readCopies(folder disk.Folder) (copies []*logCopy, _ error) {
 	names, err := folder.List()
 	if err != nil {
@@ -115,8 +123,9 @@ func readCopies(folder disk.Folder) (copies []*logCopy, _ error) {
 	return copies, errors.Join(err, remove(folder, useless...))
 }
 
-// convertFrames rewrites the files of frames that have format 1. Each is a run of frames, after a size u32 and an xxHash u64,
-// and perhaps a footer, which the frame store can do without. Format 2 compresses the frames, and gives them flags.
+// convertFrames rewrites the files of frames that have format 1 in format 2, which compresses the frames and gives them flags. In an old
+// file each frame follows its size (u32) and its xxHash (u64). Frames that fail the hash are dropped, and so is any footer, which the frame
+// store can do without.
 func convertFrames(folder disk.Folder) error {
 	const oldSuffix, prefixSize = ".frames1", 12
 	names, err := folder.List()
@@ -146,6 +155,7 @@ func convertFrames(folder disk.Folder) error {
 	return nil
 }
 
+// appendConverted appends a frame of format 1 to a file of format 2, unless the frame is malformed. It overwrites the first byte of old.
 func appendConverted(file, old []byte) []byte {
 	old[0] = 2 // The version is all that differs.
 	f, err := frame.Decode(old)
@@ -158,7 +168,8 @@ func appendConverted(file, old []byte) []byte {
 	return append(le.AppendUint64(le.AppendUint32(file, uint32(len(compressed))), xxhash.Sum64(encoded)), compressed...)
 }
 
-// isEmpty stands for Unobserved in format 1, which could not tell an outage from an empty road.
+// isEmpty reports whether a frame has no readings. Format 1 could not tell an outage from an empty road, so its empty frames become
+// Unobserved.
 func isEmpty(f *frame.Frame) bool {
 	return !slices.ContainsFunc(f.Shares, func(s frame.Share) bool { return len(s.Speeds) > 0 })
 }

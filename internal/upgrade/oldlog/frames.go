@@ -11,12 +11,15 @@ import (
 	"github.com/gridline/gridline/internal/station/saved"
 )
 
+// This file makes the frames of the seconds that a ledger seals while its log is replayed.
+
 // salt need not be secret, since no sender can add to an old log.
 const salt = 0x6f6c646c6f67
 
-// retained returns the oldest second whose frame is worth making, unless it has readings.
+// retained returns the oldest second within the retention. An older second gets a frame only if it has readings.
 func (l *ledger) retained() reading.Second { return l.sealed - reading.Second(l.city.RetentionS) }
 
+// seal seals the seconds up to through, and passes their frames to l.framed. It makes none of seconds whose readings the snapshot lacks.
 func (l *ledger) seal(through reading.Second) {
 	first := max(l.sealed+1, l.known)
 	l.sealed = max(l.sealed, through)
@@ -104,10 +107,11 @@ func (l *ledger) close(c closing) {
 	l.closed = true
 }
 
-// finish seals the seconds before the handover, once all the entries of a settled log are applied.
+// finish seals the seconds before the handover as unobserved, once all the entries of a settled log are applied.
 //
-// Slots that it has lent stay lent until then, since the borrower's log may go further than this one. Slots that it has borrowed
-// end with its last reading, since the home's first epoch may begin before this group's. Mergers count the difference as empty.
+// Slots that the group has lent stay lent until the handover, since the borrower's log may go further than this one. Slots that it has
+// borrowed end with its last reading, since the home's first epoch may begin before this group's. Where the home shows a loan and the
+// borrower's frame does not, mergers count the slots as empty.
 func (l *ledger) finish(handover reading.Second) {
 	for cell := range l.transfers {
 		if !l.isHome(cell) {

@@ -13,8 +13,9 @@ import (
 	"github.com/gridline/gridline/internal/station/saved"
 )
 
-// A ledger is the state machine of an old log. Entries hold every reading that was offered. One was saved if its second
-// was not sealed, and the group owned its slot in that second. So transfers.go must decide just as the old versions did.
+// A ledger is the state machine of an old log. The entries hold every reading that was offered, and do not say which were saved. A reading
+// was saved if its second was not yet sealed, and the group owned its slot in that second. So transfers.go must decide ownership exactly as
+// the old versions did, or the frames would differ from what senders were told.
 type ledger struct {
 	city    *city.City
 	self    party
@@ -22,7 +23,7 @@ type ledger struct {
 	end     reading.Second // nothing is saved from here on
 	framed  func([]byte)   // takes each frame that is made, unless it is nil
 
-	sealed, accepted reading.Second // the newest that is sealed, and that has a reading
+	sealed, accepted reading.Second // the newest second that is sealed, and the newest that has a reading
 	begun            reading.Second // the group owns its cells from here on
 	known            reading.Second // the snapshot lacks the readings of earlier seconds
 	closed           bool
@@ -35,7 +36,8 @@ type ledger struct {
 	decoder   *decoder
 }
 
-// replay returns the ledger after a copy's entries up to an index.
+// replay returns the ledger after a copy's entries up to the index through. The log has the seconds from first up to end. framed, unless it
+// is nil, gets each frame that is made on the way.
 func replay(c *logCopy, through uint64, place *city.City, first, end reading.Second, framed func([]byte)) (*ledger, error) {
 	l := &ledger{
 		city: place, self: party{Group: c.Group, Number: c.Number, First: first}, format1: c.Format1, end: end, framed: framed,
@@ -207,8 +209,8 @@ func (l *ledger) owns(b packed.Batch, r packed.Record) bool {
 	return l.owned(r.Cell(&l.city.Grid, b.Block()), b.Second())&reading.SlotOf(r.Vehicle) != 0
 }
 
-// status returns what became of one of a batch's readings, and false if that is not for this log to say.
-// Between a log's end and its handover, the group's own cells are still its business, and borrowed slots are its successor's.
+// status returns what became of one of a batch's readings, and false if that is not for this log to say. Between a log's end and its
+// handover, the log still answers for the group's own cells, but its successor answers for borrowed slots.
 func (l *ledger) status(b packed.Batch, r packed.Record) (_ reading.Status, ok bool) {
 	second, home := b.Second(), l.isHome(r.Cell(&l.city.Grid, b.Block()))
 	switch {

@@ -2,6 +2,9 @@
 //
 // It makes their frames, answers resends of their seconds, and deletes them after the resend horizon. Until the coordinators
 // have settled a log, only the entries that a copy knows to be committed are applied. Package upgrade has the whole procedure.
+//
+// Package upgrade also defines copy, voter, settled and handover. A snapshot and its entries are Raft's, and a ledger is the state machine
+// that they drive. A log's successor is the group's next log. The formats 1 to 6 are those of the old releases' folders.
 package oldlog
 
 import (
@@ -43,15 +46,15 @@ type Logs struct {
 	copies    []*held
 	fetches   map[logID]*fetch
 	replaying bool
-	unsettled bool // some row has a log that is not settled
-	knewTime  bool // when it last looked for logs to fetch
+	unsettled bool // the view has a log that is not settled, in a group of which this station is a keeper
+	knewTime  bool // the station knew the time when it last looked for logs to fetch
 	dueAt     time.Duration
 }
 
 // A held is a copy of an old log that is on the station's disk.
 type held struct {
 	*logCopy
-	file []byte // while others may ask for it
+	file []byte // the encoded copy, once another voter has asked for it
 
 	goal   *goal // of its last replay
 	report view.OldCopy
@@ -59,7 +62,8 @@ type held struct {
 	synced bool    // the store's disk has the frames of that replay
 }
 
-// A goal says how far a copy is to be applied.
+// A goal says how far a copy is to be applied: up to the entry at index, and for the seconds from first up to end. The copy is replayed
+// from its start whenever its goal changes.
 type goal struct {
 	first, end reading.Second
 	index      uint64
@@ -85,7 +89,11 @@ func Open(c Config) (*Logs, error) {
 // FollowView must be called when the view's groups have changed.
 func (l *Logs) FollowView(v *view.View) { l.view, l.dueAt = v, 0 }
 
-// Advance does what is due. Seconds before the horizon are no longer looked up.
+// Advance fetches the chosen copies that the station lacks, replays those whose goals have changed, and deletes those that are no longer
+// needed. horizon is the oldest second in which a resend is still looked up.
+//
+// A copy is deleted when the view no longer has its log, or when all of this holds: the log is settled, the copy's frames are durable, the
+// station knows the time, and the horizon has passed the handover.
 func (l *Logs) Advance(now node.Now, store Store, horizon reading.Second, knowsTime bool) {
 	if now.Mono < l.dueAt || l.dueAt != 0 && len(l.copies)+len(l.fetches) == 0 && !l.unsettled && l.knewTime {
 		return
@@ -117,6 +125,8 @@ func (l *Logs) rowOf(id logID) *view.OldLog {
 	return nil
 }
 
+// goalOf returns a copy's goal. Only the chosen copy of a settled log is applied to its end. Any other is applied only as far as it knows
+// its entries to be committed, since the chosen copy may not have the rest.
 func (l *Logs) goalOf(c *held, log *view.OldLog) goal {
 	g := goal{first: max(log.First, l.view.Cluster.First), end: cmp.Or(log.End, ownership.Forever), index: c.Commit}
 	if log.Settled && c.last() == *log.Chosen {
@@ -161,6 +171,7 @@ type replayed struct {
 	frames [][]byte
 }
 
+// replayTo replays a copy twice: with all its entries for the report to the coordinators, and up to the goal for the frames and the ledger.
 func (c *logCopy) replayTo(g goal, place *city.City) (r replayed, _ error) {
 	all, err := replay(c, c.last().Index, place, g.first, g.end, nil)
 	if err != nil {
@@ -196,7 +207,8 @@ func (l *Logs) Report() *wire.OldLogs {
 	return report
 }
 
-// Lookup returns the statuses of a checked batch, and the loans of the cells in which some are NotOwner. It returns none unless it knows all.
+// Lookup says what became of the readings of a resent batch, which must have been checked. For readings that are NotOwner it also returns
+// their cells' loans. It returns nil unless the old logs know the status of every reading.
 func (l *Logs) Lookup(group city.StationID, b packed.Batch) (statuses []reading.Status, loans []ownership.Transfer) {
 	var ledgers []*ledger
 	for _, c := range l.copies {

@@ -8,6 +8,9 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
+// A second from before 0.8.0 may have several frames, and no hash chain vouches for them. So a station that gets such a frame from a peer
+// judges it against the frames of that second that it holds already.
+
 // AddsTo reports whether a refused frame would be missed if it were true: it has readings, or slots of which no held frame has a share.
 func AddsTo(refused frame.Frame, held [][]byte) bool {
 	covered := map[grid.Cell]reading.Slots{}

@@ -9,8 +9,10 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A home released slots of a cell from some second on, with no end. The borrower adopted them in its own log, and gave them back
-// in the same way. From format 5 on it owned them only as far as a lease reached.
+// This file replays how the Raft releases lent slots, in order to know which group owned a slot in each second. A home released slots of a
+// cell from some second on, with no end, by an entry in its own log. It offered its numbered releases to the borrower, which adopted them
+// by an entry in its log, and acknowledged them. The borrower gave slots back in the same way. From format 5 on, a borrower owned the slots
+// only as far as a lease from the home reached.
 
 // A transfer gives some slots of a cell to a group other than its home, for the seconds [From, Until).
 type transfer struct {
@@ -34,7 +36,8 @@ type party struct {
 
 func (p party) is(q party) bool { return p.Group == q.Group && p.Number == q.Number }
 
-// A peer is the state of the transfers with another party.
+// A peer is the state of the transfers with another party. Adopted counts that party's releases which this log has adopted. released counts
+// this log's releases to that party, and Confirmed those that it has acknowledged.
 type peer struct {
 	ID          party
 	Party       party // ID in format 1
@@ -43,15 +46,16 @@ type peer struct {
 	Unconfirmed []release // only in a snapshot
 	released    uint64
 
-	Lease       reading.Second // the last in which this group may have its slots; 0 for no limit
+	Lease       reading.Second // the last second in which this group may have the peer's slots; 0 for no limit
 	LeaseIsLast bool
 	Former      bool           // its group has a later log
-	End         reading.Second // from which this group then took back what it had lent
+	End         reading.Second // if Former, the second from which this group took back what it had lent
 }
 
 // maxUnconfirmed bounded the releases to one peer that waited for an ack. Further ones were left out.
 const maxUnconfirmed = 1 << 12
 
+// leaseEnd returns the first second that the peer's lease does not cover. p may be nil.
 func (p *peer) leaseEnd() reading.Second {
 	if p == nil || p.Lease == 0 {
 		return ownership.Forever
@@ -88,6 +92,7 @@ func (l *ledger) lent(cell grid.Cell, second reading.Second) (loans []ownership.
 	return loans
 }
 
+// borrowers returns, in order, the groups that have slots of this group's cells in some second that is not sealed.
 func (l *ledger) borrowers() (groups []city.StationID) {
 	for cell, transfers := range l.transfers {
 		for _, t := range transfers {
@@ -133,6 +138,7 @@ func (l *ledger) meet(id party) *peer {
 	return p
 }
 
+// retire ends the transfers with a peer whose group has begun a later log at end. Borrowed slots go back, and lent ones are taken back.
 func (l *ledger) retire(p *peer, end reading.Second) {
 	if p.Lease != 0 && !p.LeaseIsLast {
 		l.extendLease(p, end-1)
@@ -300,6 +306,7 @@ func (l *ledger) renew(r renewal) {
 	}
 }
 
+// extendLease lets the group own a peer's slots up to through. Seconds that it gains so, and has already sealed, are declared empty.
 func (l *ledger) extendLease(p *peer, through reading.Second) {
 	if through == 0 || p.Former {
 		return

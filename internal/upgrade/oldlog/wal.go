@@ -32,7 +32,7 @@ var (
 	decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode()
 )
 
-// A record says that one log is as the earlier records left it up to After, and then has Entries and no more.
+// A record updates one log. The log keeps what earlier records gave it up to the position After, and Entries replace all that followed.
 type record struct {
 	Group   city.StationID   `cbor:"1,keyasint"`
 	Number  uint32           `cbor:"2,keyasint"`
@@ -51,6 +51,7 @@ type entry struct {
 	Data   []byte
 }
 
+// A base is where a copy begins. Short says that the copy is known to have lost entries.
 type base struct {
 	Snapshot *snapshot `cbor:"1,keyasint"` // nil if the station has left the log
 	Short    bool      `cbor:"6,keyasint"`
@@ -80,7 +81,7 @@ func (r *record) last() view.OldPosition {
 	return r.After
 }
 
-// find returns how many of the entries come up to and include a position.
+// find returns how many of the entries come up to and include a position, and whether the record has that position.
 func (r *record) find(p view.OldPosition) (int, bool) {
 	if p.Index <= r.After.Index || p.Index > r.last().Index {
 		return 0, p == r.After
@@ -89,7 +90,8 @@ func (r *record) find(p view.OldPosition) (int, bool) {
 	return n, r.Entries[n-1].Term == p.Term
 }
 
-// join puts an earlier record's entries in front, if they lead to this one's. Equal positions mean equal logs.
+// join puts an earlier record's entries in front of r's, and reports true, if they lead to r.After. By Raft's log matching property, two
+// logs that share a position are equal up to it.
 func (r *record) join(earlier *record) bool {
 	n, ok := earlier.find(r.After)
 	if ok {
@@ -98,7 +100,7 @@ func (r *record) join(earlier *record) bool {
 	return ok
 }
 
-// readWAL returns the copies that some segments have.
+// readWAL reads the named segments in order, and returns a copy of each log that the station had not left.
 func readWAL(folder disk.Folder, names []string, station city.StationID) (copies []*logCopy, err error) {
 	segments := make([]segment, len(names))
 	for i, name := range names {
