@@ -187,6 +187,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Tried by someone new](newcomer.md) | Five tasks from the documents alone. What had been tried only on the demo stumbled on a second city. Later, a town and a state on a thin, late feed. |
 | [The archive, tried as an office would](office.md) | Recorded readings were counted exactly. The false figures were where an import, a backfill or an old cluster ended. It also has `apply`, which plans with the gateway's own checks, and rules with selectors. |
 | [Scaling out](scaling-out.md) | What broke on the way to many machines. |
+| [Hubs and a nation on many machines](hubs-on-many-machines.md) | Hubs' loans spread until the mergers fell, so hubs lend only for a lasting load and within their territory. Why `region` and `roadside` miss their aims. |
 | [The failures of real cabinets](cabinets.md) | Members are apart in both directions, a station that flaps loses its seats, and only some groups copy their frames at once. |
 | [Against Kafka, Flink and ClickHouse](peers.md) | A rival that is tuned with our own ideas takes fewer cores than 400 stations do. |
 | [Twelve stations in a data centre](centre.md) | Bursts follow the uplink, and garbage follows what the collector has to scan. |

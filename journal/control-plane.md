@@ -89,7 +89,7 @@ The coordinators' `--neighbourhood` sets that 32, and 0 sends every station ever
 
 ## What would break at ten times `region`
 
-The leader has been simulated at this size. The rest is reasoned from [the runs on many machines](../docs/scale.md), and has not been run.
+The leader has been simulated at this size. The rest is reasoned from [the runs on many machines](scaling-out.md#the-figures-before-hubs), and has not been run.
 
 1. **Gateways hold every query and every answer.** A street takes about 4 kB on each, or up to 20 kB if it refreshes every second, whoever subscribes. Far beyond a million they would have to divide the queries.
 2. **All queries pass through one leader and one etcd,** which take up to two million. A road takes about 300 bytes of each.

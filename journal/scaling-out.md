@@ -1,7 +1,7 @@
 # What broke on the way to many machines
 
 The machines are virtual ones whose traffic goes through tunnels that use their own cores, and whose processors differ by up to a factor of two.
-[docs/deployment.md](../docs/deployment.md) has the commands and the final figures. Before paying for a thousand machines we ran `region`
+[docs/scale.md](../docs/scale.md) has the latest figures. Before paying for a thousand machines we ran `region`
 (4,000 stations, 100,000 queries) on 55: 28 with 8 cores for the stations, and 2 cores each for 20 mergers, 4 gateways and 3 coordinators.
 It failed twice. Nothing that failed had shown itself on one machine.
 
@@ -148,7 +148,7 @@ We start with 24 stations, to find faults cheaply, and then take 12, 30 and 60 f
 
 The first cluster left one more: the centre's clocks seemed to be 80 ms ahead of the stations', where the link explains 20. How much of the p99 is clocks? So the second measures them, and runs its largest size before and after setting them.
 
-[docs/deployment.md](../docs/scale.md) has the second cluster's figures, which are of 5be16002. Both clusters together took 14 core-hours.
+[The tables below](#the-figures-before-hubs) have the second cluster's figures, which are of 5be16002. Both clusters together took 14 core-hours.
 
 **The first p99 measured the clocks.** With 24 stations it was 660 ms, and the median 639, and we first took that for the price of the round trips. But the machines' clocks were up to 100 ms apart, and the subscriber's error goes
 straight into the figure, either way. With the clocks set, the median is 55 ms over the grace at every size: 20 for the pair, 20 to the centre, and the rest for the work. The slowest of 60 pairs adds about 5 ms to that of 12.
@@ -178,7 +178,7 @@ Two more need a smaller cluster of larger machines, since 32 cores [did not hold
 
 ### The answers
 
-[docs/deployment.md](../docs/scale.md) has the figures, and [measurements/machines](measurements/machines) every report. Five clusters took 463 core-hours.
+[The tables below](#the-figures-before-hubs) have the figures, and [measurements/machines](measurements/machines) every report. Five clusters took 463 core-hours.
 
 | machines, with the senders' | commit | runs |
 |---|---|---|
@@ -223,14 +223,53 @@ We thought that this was all, and were wrong. The [second run](measurements/mach
 The benchmark's own batches, 27,000 a second on each, and the tunnels took 3.3 to 5.1 of their 6 cores on average. So the [third](measurements/machines/roadside-third.json) had twelve machines of 4 cores for the senders, with the same load, seed and timetable.
 Their lag was 8 ms at p99, and the run is valid. None of the three had a wrong answer. The stations that die were stopped with SIGSTOP and left so, and were drawn anew each time.
 
-## Hubs, late readings and a nation
+### The figures before hubs
 
-Written before the runs. Groups now sit on hubs, late readings count on arrival, and mergers need a shared store. None of that has run on more than one machine, where
-4,000 stations do not start and 20 M readings a second do not fit.
+Each station had a group of its own, and there was no TLS. Each row is one run. [A later entry](hubs-on-many-machines.md) has the runs with hubs.
 
-1. Does `region` reach a p99 of 700 ms, where it had 809 and 1,080? If not, is it still the gateways?
-2. With a thousand machines, a station on each, does a hub of one core carry its 16 shards across real links? And is every answer right when a third of them, a merger and the leader lose power at a stadium's peak?
-3. Does `roadside` complete 99% of the windows outside its dark third, now that new members copy the spare's frames? It completed 86% of all.
-4. How much of `nation`'s p99 and of its tables' delay is the sharing of one machine's cores and disk? It gets six machines of 8 cores in three zones, 1.5 ms apart.
+#### Calm runs
 
-A rehearsal on one machine comes first, and then the runs from small to large: `nation`, 48 machines with a station each, 4,000 stations on some 60, and the thousand.
+Each station has a machine of one core, 5,000 readings a second and 25 queries. A round trip takes 40 ms to the centre, and 20 ms to another station. The clocks are set to within 10 ms beforehand.
+A run lasts 50 to 120 s. In all of them every window was complete, and in all together 7 readings were not saved.
+
+![p99 and cores against machines](measurements/curve.svg)
+
+| stations | machines for them, and for the centre | p50 | p99 | p99 over the whole city | cores: stations | centre | checked, wrong |
+|---|---|---|---|---|---|---|---|
+| [12](measurements/machines/stations-12.json) | 12 + 3 | 551 ms | **560 ms** | | 0.10 | 0.29 | 3,677, 0 |
+| [30](measurements/machines/stations-30.json) | 30 + 3 | 554 ms | **578 ms** | | 0.26 | 0.35 | 3,639, 0 |
+| [60](measurements/machines/stations-60.json) | 60 + 3 | 556 ms | **572 ms** | | 0.53 | 0.43 | 3,709, 0 |
+| [300](measurements/machines/stations-300.json) | 300 + 4 | 565 ms | **592 ms** | 639 ms | 2.37 | 1.18 | 3,684, 0 |
+| [486](measurements/machines/stations-486.json) | 486 + 6 | 576 ms | **660 ms** | 685 ms | 3.80 | 2.09 | 3,642, 0 |
+| [972](measurements/machines/stations-972.json), two on a machine | 486 + 6 | 590 ms | **691 ms** | 770 ms | 7.08 | 3.68 | 3,630, 0 |
+
+Cost grows in step with the city. Latency grows slowly, and most for a query over everything, which waits for the slowest group.
+Clocks that are 100 ms apart [raised the p99 of 60 stations](measurements/machines/stations-60-loose-clocks.json) to 612 ms.
+
+#### A third of the machines lose power
+
+They lose it together, with their unsynced data, at the peak of a stadium's surge, and return after 46 to 60 s.
+
+| stations | which third | groups that stopped | saving again after | unsaved outside that third | windows complete | p99 | checked, wrong |
+|---|---|---|---|---|---|---|---|
+| [60](measurements/machines/stations-60-power-loss.json) | the western | 3 | 20 s | 0.13% | 88% | never | 3,324, 0 |
+| [300](measurements/machines/stations-300-power-loss.json) | the western | 0 | | 0.03% | 100% | 644 ms | 3,453, 0 |
+| [972](measurements/machines/stations-972-power-loss.json) | the western | 0 | | 0.17% | 100% | 749 ms | 3,650, 0 |
+| [972](measurements/machines/stations-972-scattered-loss.json) | drawn at random | 237 | 19 s; the 36 with no member left, when the power returned | 4.0% of all, so the run is void | 76% | never | 2,585, 0 |
+
+A group stops if it loses two members. Windows that need its last seconds before that are `incomplete` until both return. Vehicles with no working station in reach are not heard at all.
+
+#### Four thousand stations
+
+They run on 48 machines, and the centre on 20.
+
+| load | p50 | p99 | windows complete | unsaved | cores | GB | checked, wrong |
+|---|---|---|---|---|---|---|---|
+| [`region`](measurements/machines/region-68-first.json), with no delay on the links | 658 ms | **809 ms** | 100% | 0.002% | 44 | 98 | 3,618, 0 |
+| [the same again](measurements/machines/region-68-second.json) | 690 ms | **1,080 ms** | 100% | 0.0005% | 45 | 97 | 3,706, 0 |
+| [`roadside`](measurements/machines/roadside-third.json), with the delays above | 602 ms | never | 86% | 0.16% outside the dark third | 22, without that third | 52 | 3,236, 0 |
+
+`region` takes 2.2 cores for a million readings a second, as the 972 stations do. Its slow answers lose most time at the gateways, each of which takes in every answer.
+
+In `roadside` every group with a survivor saved again within 21 s, and at most 216 seats moved in a second. But 85 groups had members that never returned, and so kept some seconds in doubt.
+That made an eighth of the windows `incomplete` even far from the dark third, and three fifths of those over the whole city.
