@@ -8,15 +8,17 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Readings name no vehicles, and a vehicle that stops goes on reporting. So a claim about a road rests only on what is left once the
-// readings that one vehicle's stop can account for are set aside: within any StopS seconds, one a second or else the Excess of its Fleet.
-// A vehicle that stands for longer may be in gridlock, or parked. Others that pass it tell which, so the claim must hold for them too.
+// This file keeps one stopped vehicle from passing for a jam in alerts, rankings and verdicts. Readings name no vehicles, and a vehicle
+// that stops goes on reporting. So a claim about a road rests only on what is left once the readings that one vehicle's stop can account
+// for are set aside. Those lie within some StopS seconds, and are one a second, or the Fleet's Excess if that is more.
+//
+// A vehicle that stands for longer may be in gridlock, or parked. Vehicles that pass it tell which, so the claim must hold for them too.
 const (
 	// StopS outlasts the red of nearly every signal, and a bus's halt.
 	StopS = 90
-	// LeastOthers is how many readings must be left. Fewer are often a second car at the same signal.
+	// LeastOthers is how many readings must be left without the stop. Fewer are often just a second car at the same signal.
 	LeastOthers = 3
-	// DenseCount is the count from which one stop matters too little for its time to be looked for.
+	// DenseCount is the number of readings from which one stop matters so little that mergers do not look for when it was.
 	DenseCount = 5 * StopS
 )
 
@@ -40,7 +42,8 @@ type Stop struct {
 	MeanAside Mean   // the highest that the mean by time can be without them
 }
 
-// StopAmong returns what one stop accounts for, if it is among a part of the readings that spans some seconds. Excess is that of the Fleet.
+// StopAmong returns what one stop can account for in s, if the stop's readings are all in part, which spans some seconds. excess is the
+// Fleet's.
 func (s Sample) StopAmong(part Sample, seconds int, excess uint64) Stop {
 	stop := Stop{Count: min(part.Count, max(uint64(max(min(seconds, StopS), 0)), excess))}
 	if stop.Count == part.Count { // Otherwise the speeds may all be the other vehicles'.
@@ -57,7 +60,8 @@ func (s Stop) Or(other Stop) Stop {
 	return Stop{max(s.Count, other.Count), max(s.MeanAside, other.MeanAside)}
 }
 
-// NeedsStop reports whether it matters when a window's readings were taken. Its Flow must say when they begin and end.
+// NeedsStop reports whether Flow.Stop must be found for a window of some seconds: its readings are few, and span more than one stop can.
+// Flow.Before and Flow.After must be set.
 func (a *Answer) NeedsStop(window int) bool {
 	return 0 < a.Count && a.Count < max(DenseCount, 5*a.Flow.Fleet.Excess) && a.Flow.Span(window) > StopS
 }
@@ -116,7 +120,8 @@ func (e Evidence) RestsOnOneVehicle(mps float64) bool {
 	return !Evidence{MeanMPS: e.PassingMPS}.StaysBelow(mps)
 }
 
-// In a standstill other vehicles have at most the first of these means, and the readings of a single cohort at most the second by distance.
+// For a standstill to be believed, the other vehicles' mean must be at most mostCreepMPS. If all readings are of one cohort, their mean by
+// distance must be at most mostDrivenMPS.
 const mostCreepMPS, mostDrivenMPS = 2, 5
 
 // standstillTenths is api.StandstillShare.

@@ -7,7 +7,8 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Fleet is what the cohorts of an answer's readings tell of its vehicles. The zero value tells nothing. See journal/cohorts.md.
+// A Fleet is what the cohorts of an answer's readings tell of its vehicles. All of a vehicle's readings are in one cohort, so what holds
+// without any one cohort rests on no single vehicle. The zero value tells nothing.
 type Fleet struct {
 	// Excess is by how many readings the fullest cohort exceeds the next: about the readings of one vehicle that reports far more than the others.
 	Excess uint64
@@ -22,7 +23,8 @@ type Fleet struct {
 // leastCohortedFifths is the part of an answer's readings that must have cohorts, for one of them to matter.
 const leastCohortedFifths = 1
 
-// FleetOf takes the cohorts of a window or a period, and the count and the mean by time of all of its readings, some of which may have none.
+// FleetOf returns the Fleet of a window or a period, given its cohorts. count and meanByTime are of all its readings, including those
+// without a cohort.
 func FleetOf(cohorts *reading.Cohorts, count uint64, meanByTime Mean, weight reading.Weight) (f Fleet) {
 	known := cohorts.Total()
 	if known.Count == 0 || known.Count > count || 5*known.Count < leastCohortedFifths*count {

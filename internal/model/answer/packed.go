@@ -158,7 +158,7 @@ func (f *Flow) Append(b []byte) []byte {
 	return b
 }
 
-// Read undoes Append, and returns the bytes after the flow.
+// Read decodes into f what Append wrote, and returns the bytes after it.
 func (f *Flow) Read(b []byte) ([]byte, error) {
 	r := reader{rest: b}
 	*f = r.flow()

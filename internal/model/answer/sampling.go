@@ -10,7 +10,7 @@ import (
 // traffic differ from them. A sampling interval estimates by how much: it is meant to hold those figures nine times in ten.
 // One vehicle's readings are much alike, so it goes by vehicles and not by readings. See journal/cohorts.md.
 
-// Sampling is what that takes. The zero value is that of readings whose vehicles are not known.
+// Sampling holds the figures from which an answer's sampling intervals are computed. It is zero if the readings' vehicles are not known.
 type Sampling struct {
 	Vehicles uint32 // an estimate of how many sent the readings
 	// Effective is how many vehicles of equal weight would tell as much, in tenths. It is 0 if they are too few for an interval.
@@ -25,7 +25,7 @@ const (
 	leastEffective = 1.5
 	// Drivers differ by about this part of their speed, however alike the few were that reported.
 	leastSpreadOfMean = 0.1
-	// leastSpread does the same for a standstill.
+	// leastSpread is the least spread that is assumed where the mean is near 0, as in a standstill.
 	leastSpread reading.Speed = 100
 )
 
@@ -81,8 +81,9 @@ func vehiclesIn(counts *[reading.NumCohorts]float64) float64 {
 	return max(counted, equalWeights(counts))
 }
 
-// equalWeights estimates the square of the total weight, over the sum of the squares of the vehicles' weights.
-// That sum is what makes the cohorts' weights differ. It is NaN if there is no weight, and infinite if the weights are all alike.
+// equalWeights estimates the effective sample size (Kish): the square of the total weight, over the sum of the squares of the vehicles'
+// weights. The vehicles' weights are not known, so that sum is estimated from the variance of the cohorts' weights. The result is NaN if
+// there is no weight, and infinite if the cohorts' weights are all alike.
 func equalWeights(weights *[reading.NumCohorts]float64) float64 {
 	const cohorts = reading.NumCohorts
 	var total, squares float64

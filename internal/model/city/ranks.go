@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// This file places stations by their ranks in longitude and latitude, which spread them evenly over a unit square however they cluster on
+// the map. Those places decide when each station takes its rounds.
+
 func (c *City) rankStations() {
 	position := [2]func(Station) float64{func(s Station) float64 { return s.Lon }, func(s Station) float64 { return s.Lat }}
 	if (c.BBox[2]-c.BBox[0])*c.Grid.Box.LonScale() <= c.BBox[3]-c.BBox[1] {

@@ -15,8 +15,8 @@ func (c *Client) Audit(ctx context.Context, action, detail string, subjects ...s
 	return err
 }
 
-// ReadAudit returns the leader's next entries, of which the first may be from before the start. There are none at the log's end.
-// Those up to the number dropped are only in the store of history.
+// ReadAudit returns the leader's next entries of the audit log, or none at its end. The first few may be from before start. The leader no
+// longer has the entries with numbers up to dropped, which are only in the store of history.
 func (c *Client) ReadAudit(ctx context.Context, start AuditStart) (entries []api.AuditEntry, dropped int64, _ error) {
 	reply, err := c.Call(ctx, &Request{ReadAudit: &start})
 	if err != nil {
@@ -26,7 +26,7 @@ func (c *Client) ReadAudit(ctx context.Context, start AuditStart) (entries []api
 	return entries, reply.AuditDropped, err
 }
 
-// AuditDueKey is the key of a record which exists while a request with StoredAudit would get entries.
+// AuditDueKey is the key of a record that exists while the leader has entries to hand out for the store, to a request with StoredAudit.
 const AuditDueKey = "audit/due"
 
 // DecodeAudit reads entries in CBOR, one after another.

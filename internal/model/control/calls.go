@@ -43,7 +43,8 @@ func (c *Client) PutQueries(ctx context.Context, queries []view.Query) ([]PutRes
 	return c.ReplaceQueries(ctx, queries, nil)
 }
 
-// ReplaceQueries is PutQueries, where a query may take the place of the one whose key is in ends. That one stays if it is refused.
+// ReplaceQueries is PutQueries, but a new query may replace the one that has its id. ends has, by id, the key of each query to be replaced.
+// If a new query is refused, the old one stays.
 func (c *Client) ReplaceQueries(ctx context.Context, queries []view.Query, ends map[string]uint64) ([]PutResult, error) {
 	puts := make([]PutResult, 0, len(queries))
 	for len(queries) > 0 {

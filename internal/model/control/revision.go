@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// This file keeps a delayed write from undoing a later one. A user may give up on a request and go on at another gateway, long before the
+// first gateway can tell. So each write states the revision that it was meant for, and the leader refuses it if its row has changed since.
+
 // ErrStale refuses a write to something that has changed since the revision that the write was meant for.
 var ErrStale = &Failure{http.StatusPreconditionFailed, "what this request is about has changed since it was made"}
 
@@ -20,14 +23,13 @@ type meantFor struct {
 
 func (m meantFor) capped(revision int64) int64 { return min(revision, cmp.Or(m.most, revision)) }
 
-// MeantFor makes calls fail with ErrStale rather than write over a change that came after a revision.
-// A user may have given up on a request long before a gateway can tell, and gone on at another.
+// MeantFor returns a context in which calls fail with ErrStale rather than write over a change that came after a revision.
 func MeantFor(ctx context.Context, revision int64) context.Context {
 	return context.WithValue(ctx, meantForKey{}, meantFor{revision: revision})
 }
 
-// MeantForArrival is MeantFor, for a request that names no revision. It may write over only what was committed before it arrived.
-// With a zero time, that is nothing. Unless most is 0, it is also nothing after that revision.
+// MeantForArrival is MeantFor for a user's request that names no revision. Calls may write over only what was committed before the request
+// arrived, and over nothing if arrival is zero. If most is not 0, they may not write over anything after that revision either.
 func (c *Client) MeantForArrival(ctx context.Context, arrival time.Time, most int64) context.Context {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -44,9 +46,9 @@ type Commit struct {
 	Age      time.Duration
 }
 
-// revisionBefore returns a revision after the one seen that was surely committed before a request arrived, or ErrStale.
-// The view may trail the user's last change, so only the leader can tell. The two compare ages, and no clocks.
-// A slow reply hides the commits of the last moments before the arrival, so it asks again while there may be any.
+// revisionBefore returns a revision later than origin.Seen that was surely committed before the user's request arrived, or ErrStale. The
+// gateway's view may trail the user's last change, so only the leader can tell. The ages of the commits are compared with the age of the
+// request, so the clocks need not agree. After a slow reply a commit from just before the arrival looks too young, so it asks again.
 func (c *Client) revisionBefore(ctx context.Context, meant meantFor, origin Origin) (int64, error) {
 	const tries = 20
 	for try := 0; try < tries && !meant.arrival.IsZero(); try++ {

@@ -8,7 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// Answers reports whether a query's answers have what a rule is on.
+// Answers reports whether a query's answers have the quantile, threshold or mean that an alert rule watches.
 func Answers(q *view.Spec, r *api.Rule) bool {
 	if r.ThresholdMPS != nil {
 		speed, _ := reading.SpeedOf(*r.ThresholdMPS)
@@ -17,7 +17,8 @@ func Answers(q *view.Spec, r *api.Rule) bool {
 	return r.Mean || r.Bottleneck || slices.Contains(q.Quantiles, r.Quantile)
 }
 
-// CheckKept refuses a query that lacks what a rule is on, if the query whose place it takes had that.
+// CheckKept refuses to replace the query old by q, if old has the figure that an alert rule watches and q does not. Otherwise it returns
+// nil.
 func CheckKept(old, q *view.Spec, ruleID string, r *api.Rule) *Failure {
 	if Answers(old, r) && !Answers(q, r) {
 		return ErrConflict.WithDetail("alert rule %q needs a quantile or a threshold that this takes away; keep that until the rule is changed", ruleID)

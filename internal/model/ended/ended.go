@@ -46,16 +46,17 @@ type Query struct {
 	Changed         *view.Change
 	Labels          map[string]string
 	Digest          string   // of its area
-	Bounds          grid.Box // likewise
+	Bounds          grid.Box // of its area
 
 	Until      reading.Second // when it ended
 	Relabelled bool           // it goes on, under other labels
 }
 
-// networkLabel has the name of a query's network, since stored records have a fixed number of fields. No selector can name it.
+// networkLabel is a hidden label whose value is the name of the query's network. It is no field, because stored records have a fixed number
+// of those. No selector can name it.
 const networkLabel = "(network)"
 
-// Of describes a query that ends at some time, and whose area has that digest and those bounds. Next takes its id, or is nil.
+// Of describes a query that ends at until, and whose area has the given digest and bounds. next is the query that takes its id, or nil.
 func Of(q, next *view.Query, until reading.Second, digest string, bounds grid.Box) Query {
 	labels := q.Description().Labels
 	if q.Network != "" {

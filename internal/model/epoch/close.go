@@ -26,11 +26,14 @@ const (
 	ForNothing  Wait = "an operator has given it up"
 )
 
-// Close takes the next step in closing a fenced epoch, and says whether the row changed. It first chooses a log, as Copy. Once two stations have
-// synced that log and agree on its frames, it either closes the epoch, by setting First, Record and Closed, or resumes it.
+// Close takes the next step in closing a fenced epoch. It returns whether the row changed, and what the close waits for, if anything.
 //
-// now is the stations' time in Unix milliseconds, and decides only between closing and resuming. mergersHeard says that
-// each merger of the group is forgotten or has replied since the fence, and that Durable includes the replies.
+// Once the evidence is whole, Close chooses the newest log and names it in Copy. Once two stations have synced that log and agree on its
+// frames, a later call either closes the epoch, by setting First, Record and Closed, or resumes it (resume.go).
+//
+// now is the stations' time in Unix milliseconds, and decides only between closing and resuming. mergersHeard says that each merger of the
+// group is forgotten or has replied since the fence, and that Durable includes the replies. That matters only if some pair has no live
+// evidence: a merger may then be the only node that can show the disks to be old copies.
 func (e *Epoch) Close(replies []Reply, mergersHeard bool, now int64) (changed bool, wait Wait) {
 	if e.Closed {
 		return false, ""
@@ -39,8 +42,8 @@ func (e *Epoch) Close(replies []Reply, mergersHeard bool, now int64) (changed bo
 	}
 	all := e.testimonies(replies)
 	e.recall(all)
-	// A log that was chosen on whole evidence stays right, whatever is heard later. But the next
-	// epoch may since have taken its last marks, if the marks were not durable.
+	// A log that was chosen on whole evidence stays the right choice, whatever is heard later. But if its last marks were not durable, the
+	// next epoch may since have been opened at those seconds. The log is then chosen again, with a lower last second.
 	if c := e.Copy; c != nil && c.Last == e.within(c.Last) && c.Mark == e.within(c.Mark) && !(c.Resumes && e.HasOneMachineLeft(replies)) {
 		switch final, holders, ok := e.copied(replies); {
 		case ok && c.Resumes && e.End == 0 && c.End == 0: // The next epoch is about to open.
@@ -98,7 +101,7 @@ func (e *Epoch) setClosed() {
 	e.Closed, e.Copy, e.Excused, e.Witnesses, e.Newest = true, nil, nil, nil, Holder{}
 }
 
-// within caps a mark at what the epoch can have used.
+// within caps a log's mark at the last second that the epoch can have used, going by its End and its long ceiling.
 func (e *Epoch) within(mark reading.Second) reading.Second {
 	if e.End != 0 {
 		mark = min(mark, e.End-1)
@@ -106,8 +109,8 @@ func (e *Epoch) within(mark reading.Second) reading.Second {
 	return min(mark, e.Ceilings.Long)
 }
 
-// choose takes the newest log as it stands. The seals that it must lead to are a second line of defence: they can
-// only be missed when several disks are old.
+// choose returns a Copy of the newest log that the stations have, as that log stands. Must gets the seals that the record and the members
+// know to be final. They are a second line of defence: the newest log can lack one only if several disks are old copies.
 func (e *Epoch) choose(all []testimony) *Copy {
 	from := -1
 	for seat, t := range all {
@@ -132,8 +135,9 @@ func (e *Epoch) choose(all []testimony) *Copy {
 	return c
 }
 
-// copied returns the last link of the chosen log, and two processes that have synced that log and agree on it.
-// Any disk will do as the second, even one that is no evidence. But one machine, or one station, is enough only if there will be no other.
+// copied reports whether two processes have synced the chosen log and agree on its last link, and returns that link and the processes. Any
+// disk will do as the second, even one that is no evidence. The two must be able to form a pair, unless an operator has given up so many
+// stations that there will be no such two. If only one station is left, it is returned twice.
 func (e *Epoch) copied(replies []Reply) (Link, [Copies]Process, bool) {
 	holders, anyTwo := map[Link][]Process{}, e.HasOneMachineLeft(replies)
 	for _, r := range replies {
@@ -169,6 +173,7 @@ func (e *Epoch) isLastLeft(seat int, replies []Reply) bool {
 	return true
 }
 
+// isGivenUp reports whether an operator has given up a seat's station. Among the replies, one whose Run is 0 says so.
 func (e *Epoch) isGivenUp(seat int, replies []Reply) bool {
 	return slices.ContainsFunc(replies, func(r Reply) bool { return r.ID == e.ID && r.From.Run == 0 && e.Seat(r.From.Station) == seat })
 }

@@ -6,11 +6,11 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A close may wait for days, and the disks of the members that have replied may be replaced meanwhile. So the row remembers how far each of
-// their logs went, and all the epoch's stations keep the newest. A later log has everything that was acknowledged from an earlier one,
-// so it can stand for any disk that went no further.
+// This file preserves evidence while a close waits. That may take days, and the disks of the members that have replied may be replaced
+// meanwhile. So the row remembers how far each of their logs went, and all the epoch's stations keep a copy of the newest log. A later log
+// has everything that was acknowledged from an earlier one, so it can stand for any disk whose log went no further.
 
-// A Witness is what the row remembers of a member's evidence.
+// A Witness is what the row remembers of a member's Evidence, whose fields these are.
 type Witness struct {
 	Heard    bool     `cbor:",omitempty"` // The rest is zero without this.
 	Position Position `cbor:",omitzero"`
@@ -18,7 +18,7 @@ type Witness struct {
 	Bridged  Link     `cbor:",omitzero"`
 }
 
-// A Holder is a seat whose station has a log.
+// A Holder names a log by its position, and by the seat whose station has it.
 type Holder struct {
 	Seat     int
 	Position Position
@@ -77,10 +77,11 @@ func (e *Epoch) Waits() bool { return e.Witnesses != nil }
 // Awaits reports whether the close waits, and a seat's station has yet to reply.
 func (e *Epoch) Awaits(seat int) bool { return seat < len(e.Excused) && e.Excused[seat] == 0 }
 
-// AtRest reports whether the epoch gets no more frames, for good or until a node returns.
+// AtRest reports whether the epoch gets no more frames: for good, because it is closed, or until a node returns, because its close waits.
 func (e *Epoch) AtRest() bool { return e.Closed || e.Waits() }
 
-// Framed returns the newest link of which a witness had the frame. Beyond the record it is one station's word, and so binds no close.
+// Framed returns the newest link of which a witness had the frame. Beyond the record that is only one station's word, so a close need not
+// agree with it.
 func (e *Epoch) Framed() (newest Link) {
 	for _, w := range e.Witnesses {
 		if w.Framed.Second > newest.Second {
@@ -93,12 +94,14 @@ func (e *Epoch) Framed() (newest Link) {
 // LastFramed returns the newest second that is recorded, or of which a witness had the frame.
 func (e *Epoch) LastFramed() reading.Second { return max(e.Record.Second, e.Framed().Second) }
 
-// mayChoose reports whether a close can take the log that a seat's station has. A damaged log has no position.
+// mayChoose reports whether a close can take the log that a seat's station has. Normally the log must be evidence. While the close waits,
+// it may also be a preserved copy, unless that is damaged and so has no position.
 func (e *Epoch) mayChoose(t testimony) bool {
 	return t.log != nil && (t.log == t.Evidence && t.counts() || e.Waits() && t.log.Position != Position{})
 }
 
-// recall counts each witness that has since lost its disk as that disk, if a log that goes as far is still there.
+// recall amends the testimonies with the row's Witnesses. A seat that once gave evidence, and has lost its disk since, counts again as
+// having replied from that disk, provided that some station still has a log that goes as far.
 func (e *Epoch) recall(all []testimony) {
 	for seat, w := range e.Witnesses {
 		standsIn := func(t testimony) bool { return e.mayChoose(t) && t.log.Position.Compare(w.Position) >= 0 }

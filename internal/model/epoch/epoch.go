@@ -1,18 +1,27 @@
-// Package epoch holds what stations and coordinators say to each other about replication, and the coordinator's two
-// decisions on which safety rests: [Open] and [Close]. The protocol is in docs/replication.md.
+// Package epoch holds what stations and coordinators say to each other about replication, and the coordinator's two decisions on which
+// safety rests: [Open] and [Epoch.Close]. The protocol is in docs/replication.md.
 //
-// A group's seconds are divided among epochs. Each is a row in the coordinators' store, which names the processes
-// that may act in it. The coordinator's duties are these:
+// A group's seconds are divided among epochs. Each is a row in the coordinators' store, which names the processes that may act in it. The
+// coordinator's duties are these:
 //
-//   - An epoch's stations never change, nor its members unless [Close] resumes it, and its number is never used again.
-//     Members are on different stations, and there are three unless only two run. Together never changes, and is not the first pair.
-//   - It commits one pair of [Ceilings] for the cluster, and sends a [Grant] only for an epoch that is not frozen at the
-//     revision at which those were committed. Freezing writes the newest committed ceilings into the row.
-//   - An epoch's First and End come only from [Open] and [Epoch.Advance], and its Copy and Closed only from [Close]
-//     and [Epoch.Advance]. Each is committed on condition that the group's rows are still those that were passed in.
+//   - An epoch's stations never change, nor its members unless [Epoch.Close] resumes it, and its number is never used again. Members are on
+//     different stations, and there are three unless only two run. Together never changes, and is not the first pair.
+//   - It commits one pair of [Ceilings] for the cluster, and sends a [Grant] only for an epoch that is not frozen at the revision at which
+//     those were committed. Freezing writes the newest committed ceilings into the row.
+//   - An epoch's First and End come only from [Open] and [Epoch.Advance], and its Copy and Closed only from [Epoch.Close] and
+//     [Epoch.Advance]. Each is committed on condition that the group's rows are still those that were passed in.
 //   - It passes on only reports whose station is the authenticated sender, and none from a banned station.
 //
 // When to hand over, freeze or fence, and which processes to name, are matters of speed alone.
+//
+// # Words
+//
+//   - A member is the process that the row names for a seat. A pair is the two members that are writer and backup in one term.
+//   - A note is a second that a member has synced to its disk. The mark passes the short ceiling only as far as all members have noted.
+//   - A frozen epoch gets no higher ceilings. A fenced one is also asked to stop for good, and is in doubt until it is closed.
+//   - Evidence is a station's reply to a fence: how far its log goes. It is live if it comes from the member's own memory, and otherwise
+//     from a disk, which may be an old copy. It is whole once it must include every acknowledged entry.
+//   - The stations' time is the time by the stations' clocks, as far as the coordinator knows it.
 package epoch
 
 import (
@@ -57,7 +66,8 @@ type Process struct {
 	Folder  uint64 // the id of its log's folder
 }
 
-// Succeeds reports whether a later process of a station shows that an earlier one has ended, and whether it has that one's disk.
+// Succeeds judges p, a later process of the same station as earlier. fate is what p has found out about that process. ended says that
+// earlier can sync nothing more, and disk that p has its folder, so that p's log is evidence of what earlier wrote.
 func (p Process) Succeeds(earlier Process, fate machine.Fate) (ended, disk bool) {
 	sameFolder := p.Folder == earlier.Folder
 	// Only 0.8.0 ran stations without a hardware id, and an upgrade from it stops all nodes.
@@ -73,7 +83,7 @@ func (p Process) Succeeds(earlier Process, fate machine.Fate) (ended, disk bool)
 // A Version says how the frames of an epoch are made. It is 0 in an epoch that 0.9.0 or an earlier release began.
 type Version uint8
 
-// Sparse frames leave out the shares of empty cells, and their readings have cohorts.
+// Sparse is the Version whose frames leave out the shares of empty cells, and whose readings have cohorts.
 const Sparse Version = 1
 
 // VersionIn returns the Version of the epochs which begin in a cluster version. When it rises, every group hands over to a new epoch.
@@ -106,22 +116,23 @@ type Epoch struct {
 	// Ending asks the writer to end the epoch, and to have the next epoch begin there if one is pending. Only a resumption undoes it.
 	Ending bool `cbor:",omitempty"`
 
-	// Ceilings are a first grant. While the epoch is Frozen, they are the highest that it has been granted.
-	// Once it is Fenced, Long may be lowered to the second before one that [Open] has returned.
+	// Ceilings are those with which the members begin, before any Grant. While the epoch is Frozen, they are the highest that it has been
+	// granted. Once it is Fenced, Long may be lowered to the second before one that [Open] has returned.
 	Ceilings Ceilings
 	// Frozen says that the epoch gets no more grants. Members take no notice, and it can be undone while End is 0.
 	Frozen bool `cbor:",omitempty"`
 	// Fenced asks the members to stop for good, and their stations for evidence. It implies Frozen. Only a resumption undoes it.
 	Fenced bool `cbor:",omitempty"`
-	// Durable is the highest position that a merger has had in a [Stamp], once the epoch is fenced. A log from disks must reach it.
-	// Its mark is no proof, since that was written seconds before the readings.
+	// Durable is the highest position that a merger has had in a [Stamp], once the epoch is fenced. A log that is known only from disks must
+	// reach it, or else those disks are old copies. A log's mark cannot show that, since it is written seconds before the readings.
 	Durable Position `cbor:",omitzero"`
 	// Copy is the log that a close has chosen.
 	Copy *Copy `cbor:",omitempty"`
-	// Excused has, by seat, the Run of a process that has done all it can for a close which waits for nodes that are away, or for lost logs.
-	// Such a process can be healthy while the epoch is in doubt.
+	// Excused has, by seat, the Run of a process that has done all it can for a close which waits for absent nodes or lost logs. Such a
+	// process counts as healthy although the epoch is still in doubt.
 	Excused []uint64 `cbor:",omitempty"`
-	// Witnesses has, by seat, the evidence that was given while the close waited, and Newest the log that all its stations should keep meanwhile.
+	// Witnesses has, by seat, the evidence that was given while the close waited. Newest names the log that all the epoch's stations should
+	// keep a copy of meanwhile (doubt.go).
 	Witnesses []Witness `cbor:",omitempty"`
 	Newest    Holder    `cbor:",omitzero"`
 
@@ -138,13 +149,15 @@ type Epoch struct {
 	// Lost tells the archive not to wait for the close, since all the evidence is in and does not allow one. New evidence undoes it.
 	Lost bool `cbor:",omitempty"`
 
-	// Reaches let its writers log old readings. A Reach is added only while the epoch is not Frozen.
+	// Reaches let the epoch's writers log readings that are older than FreeAge (reach.go). A Reach is added only while the epoch is not
+	// Frozen.
 	Reaches []Reach `cbor:",omitempty"`
 	// Oldest, if it is not 0, is the oldest second of which a reading may have arrived after the record.
 	Oldest reading.Second `cbor:",omitempty"`
 	// Abandoned has, by seat, an operator's word that the member's disk will not return.
 	Abandoned []bool `cbor:",omitempty"`
-	// LastUnused says that the next epoch was opened a second later than it had to be. So no pair has marked the second before End.
+	// LastUnused says that the next epoch was opened a second later than it had to be, so no pair has marked the second before End. Only such
+	// an epoch can be given up (giveup.go).
 	LastUnused bool `cbor:",omitempty"`
 	// GivenUp says that the epoch will never be closed. It is never undone.
 	GivenUp bool `cbor:",omitempty"`
@@ -178,7 +191,7 @@ func (e *Epoch) HasPair(test func(seat int) bool) bool {
 // SealTime is when a second's first grace ends, in Unix milliseconds.
 func (e *Epoch) SealTime(s reading.Second) int64 { return (s + 1).Millis() + int64(e.GracesMS[0]) }
 
-// IsLadder reports whether the epoch is from before 0.10.0, and had later graces.
+// IsLadder reports whether the epoch is from before 0.10.0, and had a ladder of later graces in place of late_s (package ladder).
 func (e *Epoch) IsLadder() bool { return len(e.GracesMS) > 1 }
 
 // LaterDelays returns what the epoch's frames list: its late_s, or by how many seconds each later grace of a ladder ends after the first.
@@ -205,7 +218,7 @@ type Grant struct {
 	Ceilings Ceilings
 	Epochs   []ID
 	Time     int64 `cbor:",omitempty"` // the stations' time as the coordinator knows it, in Unix milliseconds
-	Leapt    bool  `cbor:",omitempty"` // The station's clock has leapt away from Time, perhaps before the station started.
+	Leapt    bool  `cbor:",omitempty"` // The station's clock has jumped away from Time, perhaps before the station started.
 }
 
 // A Coverage says what a group's rows tell of one second.

@@ -6,12 +6,15 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A resend cannot be looked up in seconds whose disks are lost. If it is saved again, no answer may count both copies. Yet the lost pair may
-// have delivered its frames, and may even be running. So an epoch is given up only if its last second lies beyond the pair's ceiling. That second
-// never gets a frame, and without a close it is never empty. Each answer that has the new copy needs that second too, and so is incomplete,
-// whatever view its merger has.
+// This file gives up an epoch whose disks are lost, so that senders can get their resent readings saved.
+//
+// A resend cannot be looked up in seconds whose logs are lost. If it is saved again, no answer may count both copies. Yet the lost pair may
+// have delivered its frames, and may even be running. So an epoch is given up only if it ends with a second that no pair can have used
+// (LastUnused). That second never gets a frame, and without a close it is never known to be empty. Each answer that has the new copy needs
+// that second too, and so is incomplete, whatever view its merger has.
 
-// MayNeedGivingUp reports whether an epoch that is about to get its End should have LastUnused.
+// MayNeedGivingUp reports whether an epoch that is about to get its End should have LastUnused: the city takes late readings, the evidence
+// is not whole, and fewer than two members have given any.
 func (e *Epoch) MayNeedGivingUp(replies []Reply) bool {
 	all := e.testimonies(replies)
 	return e.LateS > 0 && !whole(all) && len(slices.DeleteFunc(all, func(t testimony) bool { return !t.counts() })) < Copies
@@ -63,6 +66,8 @@ func GiveUp(epochs []Epoch, now reading.Second) (changed bool) {
 	return changed
 }
 
+// mayBeGivenUp reports whether the epoch is Lost and has LastUnused, and each seat has either been heard or, as at least one has, been
+// abandoned.
 func (e *Epoch) mayBeGivenUp() bool {
 	for seat := range e.Members {
 		if e.NeedsWordOn(seat) {
@@ -79,7 +84,8 @@ type Doubt struct {
 	GivenUp bool           // No answer that needs Through is ever complete, and no station had a frame of these seconds.
 }
 
-// DoubtAt reports false for any other second. Epochs are as for Locate.
+// DoubtAt returns the Doubt about a second that only fenced epochs, all with the same End, may have. It reports false for any other second.
+// epochs are as for Locate.
 func DoubtAt(epochs []Epoch, s reading.Second) (d Doubt, ok bool) {
 	if _, coverage := Locate(epochs, s); coverage != Unsettled {
 		return Doubt{}, false

@@ -12,8 +12,8 @@ const (
 // Open returns the second at which a group's next epoch may start, and false if there is none yet, or it is not near.
 // The caller commits it as the new row's First, and as the End of each row that has none.
 //
-// Epochs are all of the group's, and replies may be of any of them. Now is the stations' time in Unix milliseconds, or the
-// time of the group's record plus the time since it was made, whichever is later. With whole evidence the first will do.
+// epochs are all of the group's, and replies may be about any of them. now is in Unix milliseconds: the stations' time, or the time of the
+// group's record plus the time since that was recorded, whichever is later. With whole evidence the stations' time will do.
 func Open(epochs []Epoch, replies []Reply, now int64, graceMS int) (first reading.Second, ok bool) {
 	first = reading.SecondOf(now) - reading.Second(graceMS/1000) // With a long grace, the readings of an outage can still be saved.
 	for i := range epochs {
@@ -30,7 +30,8 @@ func Open(epochs []Epoch, replies []Reply, now int64, graceMS int) (first readin
 	return first, first <= reading.SecondOf(now+nearMS)
 }
 
-// pastLastMark returns a second that no pair of a frozen epoch has marked, or ever will.
+// pastLastMark returns a second that no pair of a frozen epoch has marked, or ever will. The more members are known to have stopped, the
+// earlier that is. docs/replication.md has the table of cases.
 func (e *Epoch) pastLastMark(all []testimony, now int64) reading.Second {
 	var mark, note reading.Second
 	for _, t := range all {
@@ -38,7 +39,8 @@ func (e *Epoch) pastLastMark(all []testimony, now int64) reading.Second {
 			mark, note = max(mark, t.Mark), max(note, t.Note)
 		}
 	}
-	// An old or empty disk understates both, but its process accepted none that was far ahead of the clocks, and none since it stopped.
+	// An old or empty disk understates the mark and the note. But its process accepted neither if it was far ahead of the clocks, and has
+	// accepted none since it stopped. So the time at which it stopped bounds both.
 	now -= stoppedForMS(all)
 	byClock := reading.SecondOf(now + clockLeadMS)
 	past := e.Ceilings.Long + 1

@@ -6,17 +6,17 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A second in doubt may have delayed readings of any second in the late_s before it, which can be hours. To narrow that down,
-// a pair logs an old reading only if the row allows it, or if all members have a note of its second of arrival. Notes are
-// made only beyond the short ceiling, so that is how a group goes on without the coordinators.
+// A second in doubt may have delayed readings of any second in the late_s before it, so hours of windows could be incomplete. To narrow
+// that down, a pair logs a reading that is older than FreeAge only if a Reach in the row allows it, or if all members have a note of its
+// second of arrival. Notes are made only beyond the short ceiling, so they are how a group goes on without the coordinators.
 
-// FreeAge is the greatest age at which a reading needs neither.
+// FreeAge is the greatest age at which a reading needs neither a Reach nor a note.
 const FreeAge reading.Second = 120
 
 // reachLasts is for how many seconds a Reach is given. It is renewed half way.
 const reachLasts = 600
 
-// A Reach allows readings up to an age, in the seconds of arrival up to one.
+// A Reach lets a writer log readings of an age up to Age, in the seconds of arrival up to Through.
 type Reach struct {
 	_            struct{} `cbor:",toarray"`
 	Age, Through reading.Second
@@ -33,7 +33,8 @@ func (e *Epoch) ReachAt(arrival reading.Second) reading.Second {
 	return age
 }
 
-// Extend allows the ages that members have reported, and a quarter more. It says whether that changed the row.
+// Extend adds a Reach for the greatest age that members have asked for, and a quarter more, unless the row allows that age for long enough
+// already. It says whether the row changed.
 func (e *Epoch) Extend(replies []Reply, now reading.Second) (changed bool) {
 	var wanted reading.Second
 	for i := range replies {
@@ -52,7 +53,9 @@ func (e *Epoch) Extend(replies []Reply, now reading.Second) (changed bool) {
 	return true
 }
 
-// Confine sets Oldest once a member itself has stopped, and shows that the others had no use of its notes. From is the first second that may be in doubt.
+// Confine sets Oldest, which limits how far back the seconds in doubt can have readings, and says whether it did. from is the first second
+// that may be in doubt. It needs live evidence from a member with no note of that second: the others can then have logged only what the
+// row's Reaches allow.
 func (e *Epoch) Confine(replies []Reply, from reading.Second) (changed bool) {
 	if e.Oldest != 0 || e.Resumed != nil || e.LateS <= FreeAge { // A resumed log has readings of earlier members.
 		return false

@@ -18,9 +18,9 @@ const (
 	Writer
 	Backup
 	Spare
-	// Proposer has left its term for good, and has asked the spare to form the next with it.
+	// Proposer is a writer or backup that has left its term for good, and has asked the spare to form the next term with it.
 	Proposer
-	// Stopped has been fenced, or is not the process that the row names.
+	// Stopped is a process that has been fenced, or is not the process that the row names.
 	Stopped
 )
 
@@ -62,7 +62,8 @@ type Report struct {
 	Evidence *Evidence `cbor:",omitempty"` // once the process has seen that the epoch is fenced
 }
 
-// Evidence is a stopped process's log: its memory if it is the member, and otherwise its disk.
+// Evidence is a process's reply to a fence. It describes the epoch's log: from memory if the process is the member, and otherwise from its
+// disk.
 type Evidence struct {
 	Position   Position
 	First, End reading.Second `cbor:",omitempty"`
@@ -80,7 +81,8 @@ type Evidence struct {
 	Final   Link   `cbor:",omitzero"`  // the chain's head at that copy's last second, or zero if the log does not fit
 }
 
-// A Copy asks the stations of a fenced epoch to sync one log, and to report what it amounts to.
+// A Copy asks the stations of a fenced epoch to sync one log, and to report the head of its chain at the second Last. Attempt rises with
+// each new request, so that a reply to an earlier one is not counted.
 type Copy struct {
 	Attempt  uint32
 	From     int // the seat that has the log
@@ -90,10 +92,10 @@ type Copy struct {
 	Must     []Link `cbor:",omitempty"` // seals that the log has to lead to.
 
 	Resumes bool           `cbor:",omitempty"` // the log's seconds after Last stay open
-	Mark    reading.Second `cbor:",omitempty"` // the log's own, if it resumes
-	End     reading.Second `cbor:",omitempty"` // likewise
+	Mark    reading.Second `cbor:",omitempty"` // the log's mark, if it resumes
+	End     reading.Second `cbor:",omitempty"` // the log's End, if it resumes
 
-	Unproven *Unproven `cbor:",omitempty"` // if it is from disks alone
+	Unproven *Unproven `cbor:",omitempty"` // set if some pair has given no live evidence (unproven.go)
 }
 
 // A Reply is the latest report on an epoch from a station that is still heard.
@@ -111,9 +113,9 @@ func (e *Epoch) member(r *Reply) int {
 	return -1
 }
 
-// Advance takes what running members have reported into the row, and says whether that changed it. It sets First and End
-// of a hand-over, raises the record, and closes an epoch whose record has reached its end. Replies may be of any epochs.
-// No second after long, the cluster's newest long ceiling, is believed.
+// Advance updates the row from the reports of running members, and says whether that changed it. It sets First and End of a hand-over,
+// raises the record to a link that two members report alike, and closes an epoch whose record has reached its end. The replies may be about
+// any epochs. No second after long, the cluster's newest long ceiling, is believed.
 func (e *Epoch) Advance(replies []Reply, long reading.Second) (changed bool) {
 	if e.Closed {
 		return false
@@ -146,6 +148,7 @@ func (e *Epoch) Advance(replies []Reply, long reading.Second) (changed bool) {
 	return e.First != first || e.End != end || e.Record != record || e.Closed
 }
 
+// holds reports whether the epoch is known to have begun, and a second lies between its First and its End.
 func (e *Epoch) holds(s reading.Second) bool {
 	return e.First != 0 && e.First <= s && (e.End == 0 || s < e.End)
 }
@@ -162,7 +165,8 @@ type testimony struct {
 
 func (t testimony) counts() bool { return t.live || t.disk }
 
-// testimonies judges the replies, by seat. A process that has seen the row, and is not the member, started after the member.
+// testimonies returns, by seat, what the replies to the fence prove. A process that has seen the row and is not the member must have
+// started after the member. Its reply is evidence only if it also shows that the member has ended, which could otherwise still be writing.
 func (e *Epoch) testimonies(replies []Reply) []testimony {
 	all := make([]testimony, len(e.Members))
 	for _, r := range replies {
@@ -199,13 +203,14 @@ func everyPair(all []testimony, holds func(a, b testimony) bool) bool {
 	return true
 }
 
-// stopped reports whether no term can go on.
+// stopped reports whether no term can go on, because each possible pair has a member that has provably stopped.
 func stopped(all []testimony) bool {
 	return everyPair(all, func(a, b testimony) bool { return a.Evidence != nil || b.Evidence != nil })
 }
 
-// whole reports whether the evidence has everything that any pair made durable, even if one disk is old. A disk is believed
-// when its partner has lost its own or has moved to another machine, since that is the one bad disk.
+// whole reports whether the evidence has everything that any pair made durable, even if one disk is an old copy. For each pair, one
+// member's memory is enough. Otherwise both stations must have replied, and at least one from the member's disk. That disk is believed even
+// if the other station has lost its own or has moved to another machine, since the fault model allows only one bad disk.
 func whole(all []testimony) bool {
 	return everyPair(all, func(a, b testimony) bool {
 		return a.live || b.live || a.replied && b.replied && (a.disk || b.disk)
@@ -216,7 +221,7 @@ func anyStopped(all []testimony) bool {
 	return slices.ContainsFunc(all, func(t testimony) bool { return t.Evidence != nil })
 }
 
-// stoppedForMS returns for how long all the members that have stopped are known to have.
+// stoppedForMS returns the least time for which any stopped member is known to have been stopped.
 func stoppedForMS(all []testimony) int64 {
 	least := int64(math.MaxInt32)
 	for _, t := range all {

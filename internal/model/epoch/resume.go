@@ -14,10 +14,11 @@ import (
 // So this is a switch that the coordinators make, and epochs still share no second.
 
 const (
-	// termSpan is how many terms the members have to themselves. Each resumption begins the next such span.
+	// termSpan is how many term numbers one set of members may use. Each resumption begins the next such span, so its terms exceed all earlier
+	// ones.
 	termSpan = 1 << 20
-	// An epoch is resumed only if its first grace is at least longGraceMS, and that of its last second has worthMS to run.
-	// Any shorter one is over before the group could save again.
+	// An epoch is resumed only if its grace is at least longGraceMS, and the grace of its last second has worthMS still to run. A shorter
+	// grace would be over before the group could save again.
 	longGraceMS, worthMS = 1500, 1000
 	// MaxBehindMS is how far behind the clocks a pair is left to catch up with its seals.
 	MaxBehindMS = 120_000
@@ -52,10 +53,11 @@ func (e *Epoch) HasJoined(p Process) bool {
 // HasRested reports whether the epoch is at rest, or has been resumed. Its frames up to there can then all be made.
 func (e *Epoch) HasRested() bool { return e.AtRest() || e.Resumed != nil }
 
-// Answers reports whether some evidence is a reply to the row's fence, and not to one from before it was resumed.
+// Answers reports whether some evidence, which may be nil, replies to the row's present fence, and not to a fence from before a resumption.
 func (e *Epoch) Answers(ev *Evidence) bool { return ev != nil && ev.FirstTerm == e.FirstTerm() }
 
-// leaveOpen has a copy end with the last second that may have been sealed, if the later ones are worth resuming at some time.
+// leaveOpen decides whether the close is to resume the epoch. If the log's later seconds are worth resuming, it sets c.Resumes, and has the
+// copy end with the last second that may have been sealed. Otherwise it leaves c as it is.
 func (e *Epoch) leaveOpen(c *Copy, log *Evidence, replies []Reply, now int64) {
 	sealed, last := max(log.Unsealed, c.First)-1, c.Last
 	for _, l := range c.Must {
@@ -77,7 +79,7 @@ func (e *Epoch) leaveOpen(c *Copy, log *Evidence, replies []Reply, now int64) {
 	}
 }
 
-// resume names the processes that have replied, and makes a pair of two that have the chosen log.
+// resume lifts the fence. The processes that have replied become the members, and the two holders of the chosen log become the new pair.
 func (e *Epoch) resume(replies []Reply, holders [Copies]Process, sealed Link) {
 	c, members := e.Copy, slices.Clone(e.Members)
 	r := &Resumption{Term: e.FirstTerm() + termSpan, Position: c.Position, Sealed: sealed, Joined: make([]bool, len(members))}

@@ -6,8 +6,9 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A close from disks alone does not wait for ever for a merger, since that may be dead. But the disks may be old copies, and that merger
-// the only one that knows. So the row remembers where the log ended, and a merger that has seen it go further says so whenever it returns.
+// A close without live evidence asks the mergers how far they have seen the log go, but does not wait for ever, since a merger may be dead.
+// Yet the disks may be old copies, and the absent merger the only node that knows. So the row remembers where the chosen log ended. A
+// merger that has seen it go further says so whenever it returns, and the seconds that may lack readings are then masked.
 
 // An Unproven is a log that a close has taken from disks alone.
 type Unproven struct {
@@ -18,7 +19,8 @@ type Unproven struct {
 	Disproved bool           // It was an old copy, and its seconds have been masked.
 }
 
-// Lacks reports whether a position that was durable shows the log to be an old copy. One from after a resumption shows nothing.
+// Lacks reports whether p, a position that was durable, newly shows the log to be an old copy. A position from after a resumption shows
+// nothing.
 func (u Unproven) Lacks(p Position) bool {
 	return !u.Disproved && p.Term/termSpan <= u.FirstTerm/termSpan && p.Compare(u.Position) > 0
 }
@@ -33,8 +35,8 @@ func (e *Epoch) IsDisprovedBy(p Position) bool {
 	return slices.ContainsFunc(e.Unproven, func(u Unproven) bool { return u.Lacks(p) })
 }
 
-// Disprove notes that, and returns the seconds that may then lack saved readings. From is 0 if the epoch has no first second.
-// Now is the stations' time in Unix milliseconds.
+// Disprove marks the Unproven log that lacks p, and returns the seconds that may therefore lack saved readings. IsDisprovedBy(p) must hold.
+// from is 0 if the epoch has no first second. now is the stations' time in Unix milliseconds.
 func (e *Epoch) Disprove(p Position, now int64) (from, through reading.Second) {
 	e.Unproven = slices.Clone(e.Unproven)
 	u := &e.Unproven[slices.IndexFunc(e.Unproven, func(u Unproven) bool { return u.Lacks(p) })]
@@ -54,7 +56,7 @@ func (e *Epoch) unproven(c *Copy) *Unproven {
 	return u
 }
 
-// take notes that a close has ended with a log.
+// take adds the chosen log to the row's Unproven, if it is from disks alone. It is called when a close ends.
 func (e *Epoch) take(c *Copy) {
 	if c.Unproven != nil {
 		e.Unproven = append(slices.Clip(e.Unproven), *c.Unproven)

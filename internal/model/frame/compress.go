@@ -18,8 +18,9 @@ import (
 //	         if the first varint is rotatedShapes, the rows follow that, and each shape is rotated to have its flags in the low bits
 //	columns: the gaps between speeds, and the ages, in chunks of bitpack.MaxLen; tags as bitpack.AppendDistinct, and the others as bitpack.AppendEven makes them
 
-// rotatedShapes is no cell. Frames that were stored before it spend five bytes on a shape with a flag.
-// A share with tags still does, since a third low bit would cost every other share.
+// rotatedShapes begins the rows of a frame whose shapes are rotated, so that the top shapeFlags bits come last and the varints are short.
+// It is too large for a cell, so older frames without it can still be read. The flag for tags is not rotated down, since a third low bit
+// would lengthen the shapes of all shares without tags.
 const rotatedShapes, shapeFlags = 1 << 32, 2
 
 // Compress appends to dst the compressed form of an encoded frame. Peek can read that too.
@@ -121,7 +122,8 @@ func appendAges(dst []byte, ages []uint16, values *bitpack.Column) []byte {
 	return dst
 }
 
-// maxExpansion follows from the least that a compressed reading takes, which is two bits for each offset and one for an age. Its tag may take none.
+// maxExpansion bounds the ratio of decompressed to compressed columns, so that a damaged frame cannot ask for much memory. A compressed
+// reading takes at least two bits for each offset and one for an age, and its tag may take none.
 const maxExpansion = 2 * (ReadingSize + 1 + 8)
 
 // Decompress appends to dst the encoded frame that Compress was given. Damage may give another frame, and no error.

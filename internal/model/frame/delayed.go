@@ -30,7 +30,8 @@ func (f *Frame) AllShares(yield func(*Share) bool) {
 
 func badAge(age uint16) bool { return age == 0 || reading.Second(age) > schedule.MaxDelay }
 
-// An AgedShare is what was shed of the readings of the second that is Age seconds older than the frame.
+// An AgedShare says what was shed, in the frame's second, of the delayed readings that were Age seconds old. Its Share is a fraction, and
+// not a frame's Share.
 type AgedShare struct {
 	_       struct{} `cbor:",toarray"`
 	Age     uint16

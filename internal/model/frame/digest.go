@@ -2,9 +2,9 @@ package frame
 
 import "crypto/sha256"
 
-// A frame names no vehicles. Where there are later graces, stations also keep what arrived in each second, and one digest must prove both.
-// So they keep such a second's first frame with a trailer, which is a hash of those arrivals. Without later graces, one has
-// a trailer if a later term than the first has added readings. Mergers ignore it.
+// A frame names no vehicles. In a city with late readings, stations also keep each second's arrivals, which do, and one digest must prove
+// both. So a station keeps such a frame with a trailer, which is a hash of those arrivals. In other cities a frame has a trailer only if a
+// term after the epoch's first has added readings to it. Mergers ignore the trailer.
 
 const trailerSize = sha256.Size
 
@@ -34,7 +34,7 @@ func JoinDigests(plain, trailer [sha256.Size]byte) [sha256.Size]byte {
 	return sha256.Sum256(append(plain[:], trailer[:]...))
 }
 
-// mayEndWith reports whether some bytes may follow the frame's columns.
+// mayEndWith reports whether the bytes after the frame's columns are allowed: none, or a trailer. A later frame of 0.9.0 has no trailer.
 func (f *Frame) mayEndWith(rest []byte) bool {
 	return len(rest) == 0 || len(rest) == trailerSize && f.Delay == 0
 }

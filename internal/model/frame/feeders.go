@@ -12,7 +12,8 @@ import (
 type Feeders struct {
 	// Silent lists the feeders that were out of touch. A later frame lists the sources that were out of touch when its grace ended.
 	Silent []city.StationID `cbor:"1,keyasint,omitempty"`
-	// Watched is for the group's next writer. It is given only in some seconds.
+	// Watched lists the feeders that the writer expects to hear from, so that the group's next writer can miss them too. It is given only in
+	// some seconds.
 	Watched []city.StationID `cbor:"2,keyasint,omitempty"`
 	// Feeds says, in order, which shards each station feeds. A station without an entry feeds all shards. Only a frame that lists its Shards has Feeds.
 	Feeds []Feed `cbor:"3,keyasint,omitempty"`

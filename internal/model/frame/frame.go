@@ -24,7 +24,8 @@ type Frame struct {
 	Whole Spans
 	// Shards lists the shards of which the group is the home in this second, in the form of city.ListShards.
 	Shards []city.ShardID
-	// StandsIn marks a frame that a merger has made up for some empty slots. It says nothing of the shards that it does not list, and is never encoded.
+	// StandsIn marks a frame that no station sent: a merger has made it to stand for slots that it knows to be empty. Such a frame says
+	// nothing of the shards that it does not list, and is never encoded.
 	StandsIn bool
 	Observation
 	Graces
@@ -160,8 +161,8 @@ func (f *Frame) Encode() []byte {
 	return b
 }
 
-// Decode reads a frame whose columns alias b. It checks the structure and that each share's speeds are in
-// order, and they, the attributes, the tags and the ages in range; whether the cells exist is for the caller, who knows the grid.
+// Decode reads a frame whose columns alias b. It checks the structure, that each share's speeds are in order, and that speeds, attributes,
+// tags and ages are in range. The caller, who knows the grid, must check that the cells exist.
 func Decode(b []byte) (Frame, error) { return DecodeIn(new([]Share), b) }
 
 // DecodeIn is Decode, and keeps the shares in a buffer, which it replaces if that is too small.
@@ -294,7 +295,8 @@ func openWithTrailer(b []byte, buffer *shareBuffer) (_ Frame, trailer []byte, _ 
 	return openSome(b, buffer, everyCell)
 }
 
-// openSome leaves out the shares of other cells.
+// openSome decodes a frame's structure, and returns the frame and its trailer. It keeps only the shares of the given cells, in buffer. The
+// columns alias b, and their values are not checked.
 func openSome(b []byte, buffer *shareBuffer, cells Spans) (_ Frame, trailer []byte, _ error) {
 	h, rows, err := split(b)
 	if err != nil {

@@ -119,8 +119,8 @@ func (s *Share) Same(other *Share) bool {
 	return len(s.Speeds) == len(other.Speeds) && len(s.Speeds) > 0 && &s.Speeds[0] == &other.Speeds[0] || s.Equal(*other)
 }
 
-// Without returns the readings that were added to the share since an earlier state of it. Like With, it is for punctual readings.
-// It reports false unless the share has all of the earlier readings, in the same order.
+// Without returns the readings that were added to the share since an earlier state of it. It reports false unless the share has all of the
+// earlier readings, in the same order. Neither Without nor With keeps ages, so both are only for punctual readings.
 func (s *Share) Without(earlier *Share) (rest Share, ok bool) {
 	rest = Share{Cell: s.Cell, Slots: s.Slots}
 	if n := len(s.Speeds); n == len(earlier.Speeds) && (n == 0 || &s.Speeds[0] == &earlier.Speeds[0]) {

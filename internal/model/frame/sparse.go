@@ -106,7 +106,8 @@ func (f *Frame) ListEmpty() {
 	}
 }
 
-// WithEmpty returns some of the frame's shares, and one without readings for each of some cells that the frame has whole and does not list. They are in order.
+// WithEmpty returns shares, which are some of the frame's, merged in order of cell with empty ones. It makes an empty share for each of
+// cells that the frame has whole and does not list.
 func (f *Frame) WithEmpty(shares []Share, cells []grid.Cell) []Share {
 	empty := slices.DeleteFunc(slices.Clone(cells), func(cell grid.Cell) bool {
 		_, listed := f.Find(cell)

@@ -1,8 +1,9 @@
-// Package lease is how a source shows that it is at work. A source is a program that passes on the readings of many vehicles,
-// such as the Kafka source or the GTFS bridge. To a station, one that has died is a sender that has finished.
+// Package lease is how a source shows that it is at work. A source is a program that passes on the readings of many vehicles, such as the
+// Kafka source or the GTFS bridge. A station cannot tell a source that has died from a sender that has finished, so answers would show
+// empty roads.
 //
-// So a source keeps renewing a lease at any station, which tells the leading coordinator in its heartbeats. The coordinators
-// remember each source from its first renewal until an operator forgets it. While its lease has lapsed, all frames call it silent.
+// So a source keeps renewing a lease at any station, which tells the leading coordinator in its heartbeats. The coordinators remember each
+// source from its first renewal until an operator forgets it. While its lease has lapsed, all frames call it silent.
 package lease
 
 import (
@@ -35,7 +36,7 @@ type Renewal struct {
 	Parts  []int  `json:"parts"` // from 0
 	Of     int    `json:"of"`    // how many it has
 
-	Token string `json:"-" cbor:",omitempty"` // the name of the one that the station was shown; empty for the root
+	Token string `json:"-" cbor:",omitempty"` // the name of the token that the renewal came with; empty for the root
 }
 
 // An Outcome is what a station makes of a renewal.

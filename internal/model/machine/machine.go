@@ -41,10 +41,11 @@ func (id ID) AnotherBoot(other ID) bool {
 type Fate uint8
 
 const (
-	// MayRun means nothing.
+	// MayRun means that nothing more is known.
 	MayRun Fate = iota
-	// Gone means that the kernel of both no longer has it. A copy of its folder may be from before its end.
+	// Gone means that both processes ran under one kernel, which no longer has the earlier one. The later one's folder may still be an old
+	// copy.
 	Gone
-	// Left means that it stopped in order, and then said so in the folder that the later one has.
+	// Left means that the earlier process stopped in order, and then said so in the folder that the later one has.
 	Left
 )

@@ -27,7 +27,7 @@ type Move struct {
 
 	Earliest reading.Second // From is the home of all earlier seconds
 	Released reading.Second `cbor:",omitempty"` // From is the home of no second from this one on; 0 until that is known
-	Settled  reading.Second `cbor:",omitempty"` // To is the home from this second on; likewise
+	Settled  reading.Second `cbor:",omitempty"` // To is the home from this second on; 0 until that is known
 }
 
 // A Home says which groups a shard has had as its home.
@@ -68,8 +68,9 @@ func (hs Homes) Of(shard city.ShardID) Home {
 
 // Candidates are the one or two groups that may be a shard's home in a second.
 //
-// A view that is stale lacks the newest moves, and then names a group whose frames do not have the shard.
-// It is never wrong about a second for which that group has no epoch, since a later move begins after all the epochs that the view shows.
+// A stale view lacks the newest moves, and may then name a group that is no longer the home. That is safe, because the group's frames show
+// that it does not have the shard. And the view is never wrong about a second that it shows the group to have no epoch for, since a later
+// move begins after all the epochs that the view shows.
 type Candidates struct {
 	Likely, Other city.GroupID // alike if there is one; during a move, Other is the new home
 	// Moving says that the second may have no home. A candidate's frame then need not have the shard.

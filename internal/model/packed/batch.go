@@ -2,6 +2,9 @@
 //
 // A [Batch] is a header and then rows of a fixed size, each with one [Record]. The header names a second and a [Block] of cells,
 // which the rows therefore need not repeat. For a log, an [Encoder] compresses batches further, against each vehicle's previous record (dictionary.go).
+//
+// A row is a record as it lies in a batch. A reading's place is its cell's number within the block. In the files on compression, a
+// vehicle's place is its index in a dictionary.
 package packed
 
 import (
@@ -224,7 +227,7 @@ func RecordIn(row []byte) Record {
 	return r
 }
 
-// Owned returns how many records, from the first on, are valid and in some slots.
+// Owned returns the length of the batch's longest prefix whose records are all valid and lie in the given slots. slots is indexed by place.
 func (b Batch) Owned(slots *[BlockCells]reading.Slots) (n int) {
 	Warm(b)
 	for r := range b.All() {

@@ -120,13 +120,14 @@ func (c cellSize) positionOf(fields uint64) (east, north uint32) {
 	return place%blockSide*c.width + uint32(uint16(fields>>XShift)), place/blockSide*c.height + uint32(uint16(fields>>YShift))
 }
 
-// holds is true of every record that a router makes. Differences could not express any other.
+// holds reports whether a record's offsets lie within a cell. That is true of every record that a router makes. Any other is written in
+// full, since differences could not express it.
 func (c cellSize) holds(fields uint64) bool {
 	return uint32(uint16(fields>>XShift)) < c.width && uint32(uint16(fields>>YShift)) < c.height
 }
 
-// insert merges into the dictionary the last row of each vehicle, from rows that are sorted by
-// vehicle. A vehicle's tally is one if it has a single row, and more otherwise.
+// insert merges into the dictionary the last row of each vehicle, from rows that are sorted by vehicle. The vehicle's tally is set to the
+// argument one if it has a single row, and to the argument more otherwise. For delayed rows the row's own second is stored instead.
 func insert[R row](d *dictionary, rows []R, c cellSize, second, one, more uint32) {
 	added := 0
 	for i := range rows {

@@ -64,9 +64,12 @@ func DecodedSize(batches []Batch) int {
 	return rows*rowSize + 4*HeaderSize*len(batches)
 }
 
-// Append returns a copy of dst and then the compressed form of checked batches, which it reorders. They are of one second, which is none
-// before the last call's, and an encoder gets only delayed ones or none. It fills room, of DecodedSize, as a Decoder would.
-// Encoded must be true of the records of this second that it has returned before.
+// Append compresses batches. It returns a copy of dst with the compressed form appended, and for each block what a Decoder will make of
+// that.
+//
+// The batches must be checked, and are reordered. They must all be of one second, which is not before that of the last call. One encoder
+// gets either only delayed batches or none. room must have DecodedSize bytes, and receives the decoded batches. encoded must report true
+// for each record of this second that an earlier call has returned, so that repeats can be left out.
 func (e *Encoder) Append(dst, room []byte, batches []Batch, encoded func(Block, Record) bool) (_ []byte, decoded []Decoded) {
 	second := batches[0].Second()
 	if !e.begun || second != e.second && (second-e.first >= tallySeconds || e.Len() > maxVehicles) {
@@ -189,7 +192,8 @@ func encodeBlock[R row](j *job) {
 	j.Batches = out[:len(out)+len(added)]
 }
 
-// encodeKnown makes the chunks. It moves their rows to the front and returns how many they are, and the rows that must be written in full.
+// encodeKnown encodes in chunks the rows whose vehicles are in the dictionary, and moves those rows to the front. It returns their number,
+// and the other rows, which must be written in full.
 func encodeKnown[R row](j *job, rows []R) (known int, news []R) {
 	news = spareRows[R](&j.sorter, len(rows))
 	var place, previous uint32
@@ -257,7 +261,8 @@ func findPlaces[R row](vehicles []uint64, rows []R, places []uint32, from uint32
 	return uint32(at)
 }
 
-// repeats reports whether a further row of a vehicle in one second is known to be a repeat, and otherwise counts it.
+// repeats reports whether r, a further row of a vehicle in one second, is known to be a repeat. If not, it counts the row in the vehicle's
+// tally. Where a full search would cost too much, it reports false and clears Distinct, which tells the caller that repeats may be left.
 func repeats[R row](j *job, l *latest, before []R, r *R) bool {
 	if l.north>>positionBits == j.tally+manyRecords {
 		j.Distinct = false
@@ -284,7 +289,8 @@ func isLatest[R row](j *job, l *latest, before []R, r *R) bool {
 		l.east == east|uint32(fieldsOf(r)>>SpeedBits)&millisecondMask<<positionBits && l.north&positionMask == north
 }
 
-// endsWith looks for a reading among the last of some sorted rows. It gives up if its vehicle has many.
+// endsWith reports whether r repeats one of its vehicle's rows at the end of rows, which are sorted. If the vehicle has many rows there, it
+// gives up and clears Distinct.
 func endsWith[R row](j *job, rows []R, r *R) bool {
 	for i := len(rows) - 1; i >= 0 && vehicleOf(&rows[i]) == vehicleOf(r); i-- {
 		if (fieldsOf(&rows[i])^fieldsOf(r))>>SpeedBits == 0 {

@@ -6,7 +6,8 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Filler adds records to a batch without touching its header, which for one of many batches is another miss of the cache.
+// A Filler adds records to a batch, and updates the header only at the end. When many batches are filled in turn, that saves a cache miss
+// for each record.
 type Filler struct {
 	batch   Batch
 	rowSize int

@@ -12,13 +12,14 @@ const Witnesses = 4
 
 // A ShedLot counts delayed readings of one second that were shed, and names a few of them.
 //
-// Shedding is also how a backlog is slowed down, and its sender then offers the same readings again, at any station.
-// To name them all would cost nearly as much as to save them. So a lot is taken as saved once those that it names are.
+// Shedding is also how a backlog is slowed down, and its sender then offers the same readings again, at any station. Answers should not
+// call those readings lost. To name them all would cost nearly as much as to save them, so a lot is taken as saved once the readings that
+// it names are.
 type ShedLot struct {
 	_        struct{} `cbor:",toarray"`
 	Readings uint32
 	Cells    []frame.Refusal    // where they lay, in order
-	Least    [Witnesses]Witness // by their fingerprints, in order, so that neither the order nor the sender chooses them
+	Least    [Witnesses]Witness // the readings with the least hashes, so that neither their order nor the sender chooses them
 }
 
 // A Witness is the identity of a reading within its second.

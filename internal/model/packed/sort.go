@@ -46,9 +46,9 @@ func attributesOf[R row](r *R) reading.Attributes {
 }
 
 const (
-	// So few rows are sorted by insertion alone.
+	// Up to fewRows rows are sorted by insertion alone.
 	fewRows = 24
-	// So many, with a counter each, stay in a core's own cache. More are first divided into parts.
+	// 1<<cachedBits rows, with a counter each, stay in a core's own cache. More are first divided into parts.
 	cachedBits = 14
 )
 
@@ -59,10 +59,10 @@ type sorter struct {
 	deeper *sorter
 }
 
-// sortByVehicle fills to with the rows of some parts. It is stable.
+// sortByVehicle fills to with the rows of parts, in order of vehicle. It is a stable radix sort, most significant bits first.
 //
-// It spreads them over about as many buckets as there are rows. Ids are mostly hashes or serial numbers, so that leaves
-// little to do. A bucket that is full all the same is sorted likewise, by the next bits that differ.
+// A counting sort spreads the rows over about as many buckets as there are rows. Ids are mostly hashes or serial numbers, so that leaves
+// little for the insertion sort that follows. A bucket that is full all the same is sorted recursively, by the next bits that differ.
 func sortByVehicle[R row](s *sorter, to []R, parts ...[]R) {
 	least, most := ^uint64(0), uint64(0)
 	for _, part := range parts {

@@ -37,7 +37,8 @@ type Fact struct {
 // Ages returns the least and the greatest age for which the fact holds.
 func (f *Fact) Ages() (least, greatest reading.Second) { return f.Age, max(f.Age, f.MaxAge) }
 
-// OfDelayed returns the fact for all delayed readings of a second of arrival. It reports false if that second takes none.
+// OfDelayed returns the fact with the range of ages that a second of arrival accepts for delayed readings. It reports false if that second
+// accepts none.
 func (f Fact) OfDelayed(times *schedule.Schedule, arrival reading.Second) (Fact, bool) {
 	f.Age, f.MaxAge = 1, arrival-times.OldestTaken(arrival)
 	return f, f.MaxAge > 0
@@ -85,7 +86,7 @@ func (n *Notebook) Add(arrival reading.Second, f Fact) {
 	n.Notes = append(n.Notes, Note{arrival, arrival + 1, f})
 }
 
-// OutOfReach returns a block of which everything is missing.
+// OutOfReach returns a block whose readings are all missing, so that whatever is counted from it is incomplete.
 func OutOfReach(e Extent, times schedule.Schedule) *Block {
 	return &Block{Extent: e, Notes: Throughout(e, times, Missing)}
 }
@@ -133,8 +134,8 @@ func Unwatched(e Extent) *Block {
 	return &Block{Extent: e, Notes: []Note{{e.From, e.To, Fact{Kind: Unobserved, Cell: AllCells, Part: 1}}}}
 }
 
-// Masked returns a block without rows that says what masks take from the groups that some notes say have saved readings.
-// Masks can be undone, so they are applied when blocks are counted, and never stored in them.
+// Masked returns a block without rows, whose notes call Missing what masked groups have saved. The Lent notes among notes say which groups
+// saved which parts. Masks can be undone, so they are applied when blocks are counted, and never stored in them.
 func Masked(e Extent, notes []Note, masks map[city.StationID]view.Masks) *Block {
 	b := &Block{Extent: e}
 	for _, n := range notes {

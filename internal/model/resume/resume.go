@@ -26,11 +26,13 @@ type Position struct {
 	leftMS     int64    // the end of the gap with which the query last stopped matching
 }
 
-// Advance moves on to an answer, and reports whether it is new. It cuts from a gap the windows that have been read.
+// Advance moves on to an answer, and reports whether it is new. It cuts from a gap the windows that have been read. There are these cases:
 //
-// A generation that is greater than all before starts afresh, because a gateway that learnt of it late has meanwhile streamed later windows
-// of the old one. Any other switch means a gateway that is behind, or a new cluster. One that was read before goes on after all the
-// windows that have been read. One that was not may be another query, of that cluster, so the gateway says where it begins.
+//   - In the same generation as the last answer, a later window is new.
+//   - A generation that is greater than all before starts afresh, even with earlier windows. A gateway that learnt of it late may meanwhile
+//     have streamed later windows of the old generation.
+//   - A smaller generation that was read before comes from a gateway that is behind. It goes on after all the windows that have been read.
+//   - A smaller generation that was not may be another query, in a new cluster. The gateway knows the position, and says where it begins.
 func (p *Position) Advance(a *api.Answer) bool { return p.advance(a, true) }
 
 // AdvanceUnstated is Advance for a stream whose gateway was not told the position. A gateway that is behind then holds nothing back, so every smaller

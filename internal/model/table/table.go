@@ -68,6 +68,7 @@ func (t *Table) Add(p *Part) error {
 // settles reports whether the piece has a complete row for each of its segments.
 func (p *Packed) settles() bool { return p.Rows == p.Span() && p.Lacking == 0 }
 
+// merge returns a piece that has the better row of two pieces for each segment, and the first piece's row if they are equally good.
 func merge(first, second *Packed) (*Packed, error) {
 	var a, b, merged Piece
 	if err := errors.Join(first.Unpack(&a), second.Unpack(&b)); err != nil {
@@ -107,7 +108,8 @@ func merge(first, second *Packed) (*Packed, error) {
 	return merged.Pack(), nil
 }
 
-// worth orders the rows that a segment may get.
+// worth ranks the row at an index in the columns, for merge: a complete row is best, then incomplete ones by what they cover, and a skipped
+// row last.
 func (p *Piece) worth(i int) float64 {
 	switch p.Status[i] {
 	case answer.Skipped:

@@ -103,7 +103,8 @@ func (m *Meter) halve() {
 	}
 }
 
-// Unequal returns nil unless the feed is so.
+// Unequal describes how frequent vehicles outweigh the others in the feed. It returns nil if they do not, or if too little has been
+// measured.
 func (m *Meter) Unequal() *Unequal {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -3,6 +3,9 @@
 //
 // One rule holds throughout. A value that a vehicle states is never replaced on a guess, and one that is absent
 // is filled only where positions and stated speeds agree.
+//
+// A fix is one reported position, and a step is the straight line between two fixes of a vehicle. A way is one or more steps, end to end.
+// The pace is the speed that the positions show. A stray is a fix that the stated speeds cannot explain.
 package track
 
 import (

@@ -68,7 +68,8 @@ func (e *Evidence) add(v Verdict, isSlow bool, memory int32) {
 	}
 }
 
-// verdict needs two in three of some steps, and at least the fewest.
+// verdict calls the speeds too high or too low if two thirds of steps say so, and at least fewest of them. It calls them plausible if most
+// do.
 func (e Evidence) verdict(steps, fewest int32) Verdict {
 	switch {
 	case e.Above >= fewest && 3*e.Above >= 2*steps:

@@ -22,7 +22,8 @@ const deletedPrefix = "\x00"
 // IsDeletedRow reports whether an id names a deleted query's row.
 func IsDeletedRow(id string) bool { return strings.HasPrefix(id, deletedPrefix) }
 
-// RowID is the id of the query's row. It has the time, since a commit that is cut short may leave the row and the query, which is then deleted again.
+// RowID is the id of the deleted query's row. It includes the time of deletion, because one query can get two such rows: a commit that is
+// cut short may store the row and leave the query, which is then deleted again.
 func (d Deleted) RowID() string { return fmt.Sprintf("%s%d/%d/%s", deletedPrefix, d.AtMS, d.Key, d.ID) }
 
 // Row returns the query as the coordinators store and send it.

@@ -25,7 +25,8 @@ func (q *Query) Description() (d Description) {
 	return d
 }
 
-// LeavesStreams reports whether some stream may lose a standing query when another takes its id, or nil does.
+// LeavesStreams reports whether some subscriber's stream may lose q when next takes its id, or when q is deleted, for which next is nil.
+// That is so unless next is a change of q with the same labels. A one-off query never counts.
 func (q *Query) LeavesStreams(next *Query) bool {
 	return !q.Once && (next == nil || next.FirstKey() != q.FirstKey() || !maps.Equal(q.Description().Labels, next.Description().Labels))
 }

@@ -7,18 +7,20 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Stations hold frames beyond the retention until the store has what is made of them: the archive's files, and history's bins.
+// Stations hold frames beyond the retention until the store has what is made of them: the archive's files, and history's bins. A hold is
+// the second of arrival from which frames are kept for that reason. Too late a hold loses those files and bins for good.
 
-// NoHold is later than any second, and can be calculated with.
+// NoHold is the hold that keeps nothing. It is later than any second, yet small enough that sums with it do not overflow.
 const NoHold reading.Second = math.MaxInt64 / 2
 
-// A Lead says that the archive, or history, has got further for all but a few groups. The zero one says nothing.
+// A Lead says that the archive, or history, has all that arrived before the second Before, except from the groups in Behind. So a few
+// groups that are behind do not make all others hold their frames. The zero Lead says nothing.
 type Lead struct {
 	Before reading.Second
 	Behind []GroupBehind
 }
 
-// Of returns the second of arrival before which a group's frames are not needed, given that of all groups.
+// Of returns the second of arrival before which a group's frames are not needed. all is the second before which no group's are.
 func (l *Lead) Of(group city.StationID, all reading.Second) reading.Second {
 	for _, g := range l.Behind {
 		if g.Group == group {
@@ -82,7 +84,8 @@ func (v *View) KeptFrom(retained reading.Second) reading.Second {
 	return min(retained, held-v.City.Schedule.Late())
 }
 
-// EndOfStop returns up to where no group has a frame, from a second on. A stop may be years long, if clocks have leapt, and gets no bins.
+// EndOfStop returns the end of the time, beginning with from, in which no group has a frame. It returns from if some group may have a frame
+// of that second. Such a stop gets no bins, since it may be years long if clocks have jumped.
 func (v *View) EndOfStop(from reading.Second) reading.Second {
 	end := NoHold
 	for _, g := range v.Groups {

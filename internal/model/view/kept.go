@@ -9,8 +9,8 @@ import (
 
 // Kept returns the seconds of arrival that can still be counted from the stations, given the newest. The spans are in order, and do not touch.
 //
-// The last is the retention. The others lie around the start of an outage that has outlasted it: frames do not age
-// while their stations are stopped, and late readings may still have come for them.
+// The last span is the retention. The others lie around the start of an outage that has outlasted the retention: frames do not age while
+// their stations are stopped, and late readings may still have come for them.
 func (v *View) Kept(newest reading.Second) []SecondRange {
 	times := v.City.Schedule
 	retained := times.Retained(newest)
@@ -18,7 +18,7 @@ func (v *View) Kept(newest reading.Second) []SecondRange {
 	for _, g := range v.Groups {
 		for outage := range g.Frameless {
 			if outage.From < retained && retained <= outage.Through {
-				// The bin in which it began is of use only as a whole, with the whole bins in which its readings can arrive.
+				// The bin in which the outage began is of use only as a whole, together with the whole bins in which its readings can arrive.
 				last := outage.From + times.Late() + 2*reading.Second(v.City.HistoryBinS)
 				spans = append(spans, SecondRange{From: retained - (outage.Through - outage.From), Through: min(last, retained)})
 			}

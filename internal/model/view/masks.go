@@ -21,11 +21,11 @@ type Lift struct {
 	Changes int // with this one
 }
 
-// maxLifts bounds a group's row. The oldest that is kept also stands for all before it.
+// maxLifts bounds Lifts. When the oldest is dropped, the next is widened to cover its span too.
 const maxLifts = 8
 
-// Lost returns the parts of a span that was masked after so many changes, and that is no longer though nobody has lifted it.
-// The masks have then gone back to a snapshot.
+// Lost returns the parts of a span that should still be masked and are not. The span was masked when Changes had the given value. A part
+// that no later Lift explains can only have been lost, because the coordinators have gone back to a snapshot.
 func (m Masks) Lost(span SecondRange, changes int) []SecondRange {
 	lost := []SecondRange{span}
 	for _, s := range m.Spans {

@@ -77,7 +77,7 @@ func (v *View) Bans(name string) bool {
 	return v.Nodes[name].Banned || slices.Contains(v.Banned, name)
 }
 
-// MayLead reports whether a station is known to be one of StationsOf.
+// MayLead reports whether the named station is known to be among StationsOf the group, and so may be its writer.
 func (v *View) MayLead(name string, group city.StationID) bool {
 	is := func(id city.StationID) bool { return id.Name() == name }
 	return slices.ContainsFunc(v.MembersOf(group), is) || slices.ContainsFunc(v.Groups[group].Leaving, is)

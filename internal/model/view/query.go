@@ -68,7 +68,8 @@ var Steps = [...]reading.Second{MaxStep, 30, 20, 15, 10, 5}
 // MaxStep is the longest of the Steps.
 const MaxStep = 60
 
-// Step returns the longest of the Steps of which the query's windows, wait and bins are made, or else 1. A network query may wait for any time.
+// Step returns the longest of the Steps that divides the query's window, refresh and delay and the length of its bins, or else 1. A network
+// query's delay need not be a multiple.
 func (s *Spec) Step(binLength reading.Second) reading.Second {
 	for _, step := range Steps {
 		if !s.Once && s.Window%int(step) == 0 && s.Refresh%int(step) == 0 && (s.Delay%step == 0 || s.Network != "") && (s.NoHistory || binLength%step == 0) {
@@ -140,7 +141,8 @@ type Generation struct {
 // maxGenerations bounds Change.Earlier. The oldest that is kept also stands for all before it.
 const maxGenerations = 8
 
-// standFor gives a generation the ends of an older one too. Every end is a multiple of its refresh.
+// standFor widens a generation so that its windows' ends include those of an older one. Every end is a multiple of its generation's
+// refresh.
 func (g *Generation) standFor(older Generation) {
 	g.FirstEnd = min(g.FirstEnd, older.FirstEnd)
 	for other := older.Refresh; other != 0; { // their greatest common divisor
@@ -161,7 +163,7 @@ func (q *Query) Earlier() []Generation {
 	return []Generation{{Key: q.Changed.Replaces, Window: q.Window, Refresh: 1, FirstEnd: first, Until: until}}
 }
 
-// ChangeAt returns the link to q for a query that has the windows which end after until.
+// ChangeAt returns the Change for a query that replaces q, and has the windows that end after until.
 func (q *Query) ChangeAt(until reading.Second) *Change {
 	earlier := append(slices.Clone(q.Earlier()), Generation{Key: q.Key, Window: q.Window, Refresh: q.Refresh, FirstEnd: q.FirstEnd, Until: until})
 	if len(earlier) > maxGenerations {

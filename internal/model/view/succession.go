@@ -43,7 +43,7 @@ func (s *Succession) Hidden() []SecondRange {
 // Hide adds some seconds to Masked.
 func (s *Succession) Hide(span SecondRange) { s.Masked = spansWith(s.Masked, span, true) }
 
-// BinsAlone returns all seconds that are as Succession.BinsAlone.
+// BinsAlone returns all seconds of which history has readings that the archive lacks: Succession.BinsAlone, and those that 0.9.0 listed.
 func (c *Cluster) BinsAlone() []SecondRange {
 	return slices.Concat(c.Succession.BinsAlone, c.Adopted.Foreign)
 }

@@ -2,6 +2,9 @@
 //
 // A view is advice about where things are and what is wanted. It may be stale, and no count
 // depends on it: who owns a slot in a given second is decided in the stations' logs alone.
+//
+// A row is one entry of the view's tables, such as a group's or a query's. A record is a key and a value that the view carries for other
+// packages, such as an alert rule. A revision counts the commits of the coordinators' store. "The store" alone is the store of history.
 package view
 
 import (
@@ -51,7 +54,7 @@ type Cluster struct {
 	// Version says which formats the nodes write. It never falls.
 	Version version.Cluster `cbor:",omitempty"`
 
-	// UnknownPast says that another cluster, whose disks are lost, may have saved readings of those seconds.
+	// UnknownPast says that another cluster, whose disks are lost, may have saved readings of the seconds before First.
 	UnknownPast bool `cbor:",omitempty"`
 	// Replaces says that a node of such a cluster has called. The past then stays unknown, whatever an operator says.
 	Replaces bool `cbor:",omitempty"`
@@ -116,8 +119,8 @@ func AdmitsSource(all []Source, name, token string) bool {
 	return lease.HasRoom(token, own, len(all))
 }
 
-// AddedGraces is a raise of late_s, to the largest of GracesMS. It takes two commits. After the first, each group takes it up with its next epoch.
-// The second sets Everywhere, and only that is promised to users.
+// AddedGraces is a raise of late_s, to the largest of GracesMS less the grace. A raise takes two commits. After the first, each group takes
+// it up with its next epoch. The second sets Everywhere, and users are promised the longer late_s only from that second on.
 type AddedGraces struct {
 	GracesMS   []int
 	From       reading.Second // no earlier second has it
@@ -220,8 +223,9 @@ func (v *View) addGraces(all []AddedGraces) (err error) {
 	return nil
 }
 
-// TakenUp returns the groups that have no epoch with a raise yet, in order, and a second from which all others have it.
-// An epoch that is pending does not count, since it is not known where it will begin.
+// TakenUp says how far a raise of late_s has got, given the grace and the new late_s together. lacking lists, in order, the groups that
+// have no epoch with the raise yet, and all other groups have it from the second from on. A pending epoch does not count, since it is not
+// known where it will begin.
 func (v *View) TakenUp(graceMS int) (from reading.Second, lacking []city.StationID) {
 	for id, g := range v.Groups {
 		if i := slices.IndexFunc(g.Epochs, func(e epoch.Epoch) bool { return e.First != 0 && v.City.Schedule.GraceMS(e.Late()) >= int64(graceMS) }); i >= 0 {
