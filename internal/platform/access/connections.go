@@ -74,7 +74,7 @@ type connectionPool struct {
 	byToken       map[*Principal]*list.List // of *place, the oldest first
 }
 
-// A place is one connection's.
+// A place is one connection's entry in the pool. It is lost once the connection has been closed to make room for another token's.
 type place struct {
 	conn         io.Closer
 	polled, lost bool
@@ -131,7 +131,8 @@ func (c *connectionPool) take(p *Principal, conn io.Closer, polled bool) (leave 
 	}, nil
 }
 
-// yieldingTo returns the token that must give up a connection for p, if any.
+// yieldingTo returns the token that must give up a connection for p, or nil. That is the token which uses the greatest part of its own
+// limit, if it has more than fewConnections. Once p has that many itself, the other's part must also be greater than p's would be.
 func (c *connectionPool) yieldingTo(p *Principal) (fullest *Principal) {
 	part := func(of *Principal, connections int) float64 {
 		return float64(connections) / float64(of.Limits.Connections)

@@ -16,8 +16,8 @@ func PersonBehind(t api.Token) string {
 	return t.MadeBy
 }
 
-// EndsWith reports whether revoking a person takes any right from the token.
-// It keeps its right to send, since the readings of a fleet that is refused could never be had again.
+// EndsWith reports whether revoking a person takes any right from the token. A token that the person made keeps only its right to send,
+// since the readings of a fleet that is refused could never be had again.
 func (r *Record) EndsWith(person string) bool {
 	return PersonBehind(r.Token) == person && RightsOf(r.Rights) != Send
 }

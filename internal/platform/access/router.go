@@ -176,7 +176,8 @@ type throttledBody struct {
 	unsent    int // of its announced length
 }
 
-// chargeUnsent keeps a token from announcing bodies for nothing. A station sets time aside by their length, or counts them as readings that it has refused.
+// chargeUnsent charges the token for the part of the announced length that was never read. Otherwise announcing large bodies would cost it
+// nothing, although a station sets time aside by their length, or counts them as readings that it has refused.
 func (b *throttledBody) chargeUnsent() { b.principal.ChargeInput(max(b.unsent, 0)) }
 
 // maxThrottledRead is the most that is read before waiting, so that many connections at once gain little.

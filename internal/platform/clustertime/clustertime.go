@@ -11,6 +11,15 @@
 //   - A gateway derives a lower bound from the seals that mergers pass on ([Gateway]).
 //
 // Times are Unix milliseconds, and offsets are milliseconds.
+//
+// The package uses these words:
+//
+//   - An offset is a time less the node's monotonic clock, so it stays the same while both run true.
+//   - The centre's time is that of most coordinators, mergers and gateways. The stations' time is the leading coordinator's estimate of the
+//     stations' clocks.
+//   - A leap is a jump of a wall clock ahead, by at least MinLeap. It is true if the clock was put right, or if the machine has woken from
+//     a suspension. Otherwise it is false.
+//   - A clock vouches for a time, or bears it out, if it agrees with that time.
 package clustertime
 
 import (
@@ -38,8 +47,8 @@ const maxDrift = 2000
 // floor returns how far back an estimate may be moved when new evidence shows an earlier time.
 // Carried is how long the monotonic clock has carried the estimate forward.
 //
-// Such evidence has either waited in a queue, or the stations' clocks have been set back. The wall clock
-// tells which. It can only keep the estimate from going back, so a wrong one never puts the estimate ahead.
+// Such evidence has either waited in a queue, or the stations' clocks have been set back. The node's wall clock tells which, since it is
+// likely to have been set back too. It can only keep the estimate from going back, so a wrong wall clock never puts the estimate ahead.
 func floor(now node.Now, estimate int64, carried time.Duration) int64 {
 	drift := carried.Milliseconds()/maxDrift + 1
 	return min(estimate-drift, now.Wall)

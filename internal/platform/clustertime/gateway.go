@@ -11,7 +11,8 @@ import (
 // stalledAfter is how long a gateway must have seen no new seal before it trusts a window's end without its wall clock.
 const stalledAfter = 3 * time.Second
 
-// An offset that is within so many milliseconds of the peak takes its place, so that the peak is fresh when a pause begins.
+// The peak is the estimate before late seals moved it back (see Furthest). An offset that is within peakSlack milliseconds of the peak
+// takes its place, so that the peak is fresh when a pause begins.
 const peakSlack = 500
 
 // Gateway is a gateway's estimate: the latest time that is sure to have passed.
@@ -21,7 +22,7 @@ const peakSlack = 500
 // seal sets the estimate. A seal that arrives late moves it back only as far as floor allows, unless the seals keep a steady pace.
 type Gateway struct {
 	known  bool
-	behind bool // by an outage of unknown length
+	behind bool // the estimate may be far behind, by an outage of unknown length
 	offset int64
 
 	newest   reading.Second
@@ -88,7 +89,7 @@ func (c *Gateway) WindowEnded(now node.Now, end reading.Second) {
 	}
 }
 
-// Hint sets the estimate unless it is current.
+// Hint takes the cluster's time from another source than seals. It has no effect once the estimate is Current, and never moves it back.
 func (c *Gateway) Hint(now node.Now, millis int64) {
 	if !c.Current() {
 		c.set(now, max(millis, c.Millis(now)))

@@ -9,11 +9,11 @@ import (
 const (
 	// MinLeap is the least step ahead, in milliseconds, that counts as a leap.
 	MinLeap = 3000
-	// ledFor is how long the stations' time outweighs a peer's clock after it was last heard.
+	// ledFor is for how long after a coordinator's sample the peers' clocks are ignored.
 	ledFor = 3 * time.Second
-	// vouchesFor is how long another clock speaks against a leap after it was last heard. That outlasts a failover.
+	// vouchesFor is for how long a leap is ignored after another clock last spoke against it. That outlasts a failover of the coordinators.
 	vouchesFor = 10 * time.Second
-	// upholdsFor is the same for a merger's, which is heard every 10 s.
+	// upholdsFor takes the place of vouchesFor for a merger's clock, which is heard only every 10 s.
 	upholdsFor = 12 * time.Second
 	// followsWithin is how long the stations' time may take to follow a leap that is true.
 	followsWithin = 5 * time.Second
@@ -28,8 +28,8 @@ const (
 // to ask, a leap is followed after vouchesFor, since stations must go on without the centre.
 type Leap struct {
 	offset    int64         // of the time that it goes by if it has leapt; 0 until its clock has agreed with the stations' time
-	vouchedAt time.Duration // when another clock last bore that out
-	until     time.Duration // and for how long
+	vouchedAt time.Duration // when another clock last agreed with offset
+	until     time.Duration // until when a leap is ignored on that clock's word
 	ledUntil  time.Duration // peers count only from then on
 
 	centreUntil time.Duration // a merger that has leapt too counts only from then on
@@ -54,7 +54,7 @@ func (c *Leap) Sample(now node.Now, millis int64) {
 	}
 }
 
-// Witness takes the time of a peer that is in no doubt of it.
+// Witness takes the time of a peer that is in no doubt of its clock. It counts only while no coordinator is heard.
 func (c *Leap) Witness(now node.Now, millis int64) {
 	if now.Mono < c.ledUntil || c.offset == 0 {
 		return
@@ -68,8 +68,9 @@ func (c *Leap) Witness(now node.Now, millis int64) {
 	}
 }
 
-// SampleMerger takes the time of a merger. It bears a leap out only once no coordinator and no merger speaks against it.
-// Peers cannot: those that were put right one after the other each go by the old time because the others do.
+// SampleMerger takes the time of a merger. If the merger has leapt too, that confirms the leap only once no coordinator and no merger has
+// lately spoken against it. Peers cannot confirm such a leap: stations that were put right one after the other would each keep to the old
+// time because the others do.
 func (c *Leap) SampleMerger(now node.Now, millis int64) {
 	switch mono := now.Mono.Milliseconds(); {
 	case c.offset == 0:
@@ -81,6 +82,7 @@ func (c *Leap) SampleMerger(now node.Now, millis int64) {
 	}
 }
 
+// vouch records that another clock has agreed with an offset, by which the station then goes if its own clock leaps.
 func (c *Leap) vouch(now node.Now, offset int64) {
 	if own := now.Wall - now.Mono.Milliseconds(); !Agree(own, c.own) {
 		c.own, c.ownSince = own, now.Mono
@@ -88,8 +90,9 @@ func (c *Leap) vouch(now node.Now, offset int64) {
 	c.offset, c.vouchedAt, c.until = offset, now.Mono, max(c.until, now.Mono+vouchesFor)
 }
 
-// Inherit takes the time of a peer that knows its own leap to be false, if the stations' time agrees, or that of a leader which has seen the leap.
-// A process that has started since the leap has not seen it.
+// Inherit tells a process that started after a leap, and so has not seen it, the time without the leap. millis comes from a peer that knows
+// its own leap to be false, if the stations' time agrees, or from a leader that has seen the leap. It has no effect once the process has a
+// time of its own.
 func (c *Leap) Inherit(now node.Now, millis int64) {
 	if c.offset == 0 && now.Wall-millis >= MinLeap {
 		c.vouch(now, millis-now.Mono.Milliseconds())
@@ -109,7 +112,7 @@ func (c *Leap) MayHaveSlept(now node.Now) bool {
 	return leapt && !c.isFalse(now)
 }
 
-// isFalse reports whether the earlier time was still borne out long after the leap.
+// isFalse reports whether another clock still agreed with the earlier time followsWithin after the station's clock leapt.
 func (c *Leap) isFalse(now node.Now) bool {
 	return Agree(now.Wall-now.Mono.Milliseconds(), c.own) && c.vouchedAt-c.ownSince >= followsWithin
 }

@@ -39,7 +39,7 @@ type Merger struct {
 	known            bool
 	offset, previous int64 // the greatest offset in this period, and in the one before
 	periodEnd        time.Duration
-	wallOffset       int64 // the same of the merger's own wall clock, when the period began
+	wallOffset       int64 // the offset of the merger's own wall clock, when the period began
 
 	leap followedLeap
 
@@ -105,10 +105,12 @@ func (c *Merger) beginPeriod(now node.Now, offset, previous int64) {
 	c.wallOffset = now.Wall - now.Mono.Milliseconds()
 }
 
-// Told takes the stations' time from the leading coordinator, or 0, and the centre's. They bring no deadline nearer.
+// Told takes the stations' time, which is 0 if unknown, and the centre's time from the leading coordinator. They normally only help to
+// judge whether a frame is early, and do not move the estimate.
 //
-// But a close settles all the seconds that were open, so after a power cut no frame is delivered for a whole grace.
-// If that is long, the first estimate is the stations' time, provided that the other two clocks agree with it.
+// The exception is a merger with no estimate in a city with a long grace. A close settles all the seconds that were open, so after a power
+// cut no frame is delivered for a whole grace. The first estimate is then the stations' time, provided that the centre's time and the
+// merger's own clock agree with it.
 func (c *Merger) Told(now node.Now, stations, centre int64) {
 	c.centre = centre - now.Mono.Milliseconds()
 	if stations != 0 {
@@ -121,8 +123,9 @@ func (c *Merger) Told(now node.Now, stations, centre int64) {
 	}
 }
 
-// onTime reports whether a frame that proves an offset is not early, whatever other groups have delivered. Their links may only be slow.
-// So may their heartbeats be, which puts the stations' time behind. A frame is therefore also on time if the centre's time or the merger's own clock agrees.
+// onTime reports whether a frame that proves an offset is not early, going by the stations' time. Other groups' frames are no guide, since
+// their links may only be slow. Slow links also delay heartbeats, which puts the stations' time behind. So a frame is on time too if the
+// centre's time or the merger's own clock agrees with it.
 func (c *Merger) onTime(now node.Now, offset int64) bool {
 	return offset <= c.told+maxEarly || Agree(offset, c.centre) || Agree(offset+now.Mono.Milliseconds(), now.Wall)
 }

@@ -9,14 +9,15 @@ import (
 const (
 	// sealsStopAfter is how long no seal must have come before a node's own clock can show that a leap is over.
 	sealsStopAfter = 2 * time.Second
-	// If seals go on for this long after its clock has stepped back, that was its own affair.
+	// If seals go on for returnsWithin after the node's clock has stepped back, the step was of that clock alone, and is forgotten.
 	returnsWithin = 10 * time.Second
 )
 
-// A followedLeap is how far the seals have moved an estimate ahead, at once or second by second.
+// A followedLeap is how far the seals have moved a merger's or a gateway's estimate ahead, at once or second by second.
 //
-// If all clocks come back from it, nothing is sealed until the true time has caught up. An estimate that ran on meanwhile
-// would give up as many windows again, before they had begun. So it goes back with the node's own clock, by no more than the leap.
+// If the leap was false and all clocks are set back, nothing is sealed until the true time has caught up. An estimate that ran on meanwhile
+// would give up as many windows again, before they had even begun. So the estimate goes back with the node's own clock, by no more than the
+// leap.
 type followedLeap struct {
 	by    int64 // milliseconds
 	own   int64 // the greatest offset that the node's clock has lately had

@@ -15,18 +15,18 @@ import (
 // The file is empty, so it does not matter who owns it.
 const file = "found-first"
 
-// SayFirst puts the word in a folder that exists.
+// SayFirst durably records, in a folder that exists, that the cluster is its city's first.
 func SayFirst(dir string) error {
 	return errors.Join(os.WriteFile(filepath.Join(dir, file), nil, 0o600), disk.SyncFolder(dir))
 }
 
-// SaysFirst reports whether a folder has it.
+// SaysFirst reports whether a folder has the file that SayFirst makes.
 func SaysFirst(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, file))
 	return err == nil
 }
 
-// Remove takes it away.
+// Remove durably removes that file.
 func Remove(dir string) error {
 	return errors.Join(os.Remove(filepath.Join(dir, file)), disk.SyncFolder(dir))
 }

@@ -55,8 +55,9 @@ type Handler interface {
 type Mesh struct {
 	// TLS, if set before the mesh is used, secures every connection. It must demand and check a certificate at both ends.
 	TLS *tls.Config
-	// MaySend, if set before then too, is shown an empty message of each one's kind. What it refuses is not decoded, since some kinds
-	// are compressed, and a few bytes of them could keep a reader from all its other connections.
+	// MaySend, if set before the mesh is used, says whether a node of some role may send a kind of message, which it is shown empty. A message
+	// that it refuses is dropped undecoded: some kinds are compressed, and a few bytes of them could keep a reader from all its other
+	// connections.
 	MaySend func(from view.Role, kind wire.Message) bool
 
 	unauthenticated access.Unauthenticated
@@ -213,7 +214,8 @@ func (m *Mesh) Foreign(cluster string) bool {
 	return own != "" && cluster != "" && cluster != own
 }
 
-// closeIfForeign also closes a connection whose greetings named no cluster, since neither side could ever check the other.
+// closeIfForeign closes a connection with a node of another cluster. Once this node knows its cluster, it also closes one on which neither
+// greeting named a cluster, since neither side could ever check the other. A connection with a coordinator is exempt from that.
 func (m *Mesh) closeIfForeign(c *conn) {
 	unchecked := !c.named && c.remote.Cluster == "" && trust.RoleOf(c.remote.Name) != view.Coordinator
 	if m.Foreign(c.remote.Cluster) || unchecked && m.ownCluster() != "" {
@@ -233,7 +235,8 @@ func (m *Mesh) Queued(to string) int {
 // that has lately brought an urgent message is read at once, and all the others with it.
 func (m *Mesh) Nap(d time.Duration) { m.shared.sockets.Nap(d) }
 
-// WakeAfter has those connections read after some time, and the handler called even if they have nothing. It replaces any earlier time.
+// WakeAfter has the connections to or from stations read after some time, and the handler called even if they have nothing. It replaces any
+// earlier time.
 func (m *Mesh) WakeAfter(d time.Duration) { m.shared.sockets.WakeAfter(d) }
 
 // Close ends every connection.

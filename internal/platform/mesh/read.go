@@ -17,7 +17,8 @@ const (
 	smallReadBuffer, largeReadBuffer = 32 << 10, 256 << 10
 	// readBudget is about the most that is read from one connection before the others have their turn.
 	readBudget = 4 << 20
-	// trustedLength is how much memory a message gets on the word of its length. Beyond that it grows with the bytes that arrive.
+	// trustedLength is the most memory that is set aside for a message because its length field says so. Beyond that the buffer grows only
+	// with the bytes that arrive.
 	trustedLength = 2 << 20
 	// A connection stays urgent until urgentFor other messages have come since the last message of a pair's log.
 	urgentFor = 32

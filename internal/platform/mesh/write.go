@@ -110,7 +110,8 @@ func (p *peer) write(c *conn, b []byte) error {
 	return nil
 }
 
-// pace waits until the uplink has room for some bytes. The peers that are not urgent take turns, and together count as one that is.
+// pace waits until the uplink has room for some bytes. Writes that are not urgent queue for one turn, so all of them together get no more
+// of the uplink than one urgent peer.
 func (m *Mesh) pace(size int, urgent bool) error {
 	if !urgent {
 		m.turn <- struct{}{}

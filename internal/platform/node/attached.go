@@ -47,7 +47,7 @@ type Attached struct {
 	leader        int           // index of the coordinator that gets the heartbeats
 	lastContact   time.Duration // when its last message arrived, or was first tried
 	ledAt, askAt  time.Duration // when a leader was last heard, and when to ask fellows for want of one
-	seeking       bool          // it has not said that it leads
+	seeking       bool          // that coordinator has not yet said that it leads
 	retry         time.Duration
 	lastHeartbeat time.Duration
 	due           time.Duration // of an extra heartbeat; never if there is none
@@ -259,7 +259,8 @@ func (a *Attached) update(now Now, u *view.Update, needs *wire.QueryTransfer) er
 	return nil
 }
 
-// takeVersion fails for a process that joined while an upgrade was being finalized, with the old program.
+// takeVersion checks that this program can run in an update's cluster version, and tells OnVersion. It fails for a process that joined with
+// the old program while an upgrade was being finalized.
 func (a *Attached) takeVersion(u *view.Update) error {
 	if u.Cluster == nil {
 		return nil

@@ -8,8 +8,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A station whose name was taken while it was cut off from the coordinators can do no harm where groups are pairs, but its senders
-// get nothing saved. So it asks the other members of its groups. Their word counts only then, since one may be stolen.
+// A station learns from the coordinators that a later process has taken its name. If it is cut off from them it goes on running, which does
+// no harm to the groups, but its senders get nothing saved. So a station that hears no leader asks its fellows, the other members of its
+// groups, who holds its name. Their word counts only while no leader is heard, since a stolen station could use it to stop others.
 
 // askFellowsAfter is how long a station hears no leader before it asks, and how often it asks again.
 const askFellowsAfter = 5 * time.Second

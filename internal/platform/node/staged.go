@@ -67,7 +67,7 @@ func (s *stagedQueries) checkFit(memory int) error {
 	return nil
 }
 
-// complete gives an update the queries that it needs, and reports whether they are here.
+// complete reports whether the staged pieces have all the queries that an update needs, and if so puts them in the update.
 func (s *stagedQueries) complete(u *view.Update, needs wire.QueryTransfer) bool {
 	if s.Since != needs.Since || s.Began < needs.Began || s.Through < needs.Through || s.asOf > u.Revision {
 		return false

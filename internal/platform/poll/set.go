@@ -3,6 +3,8 @@
 // With a goroutine for each socket, every arrival wakes the process, and costs a stack, a buffer and a read that finds nothing.
 // Here a [Socket] is taken away from Go's own poller, and a [Set] says which of its sockets have something to read.
 // The figures are in journal/one-poller.md.
+//
+// During a nap, only the sockets that are marked as urgent wake the goroutine. The others' bytes wait, and are read together when it ends.
 package poll
 
 import (
@@ -189,7 +191,8 @@ func (s *Set[T]) lookOrArm(uintptr) (done bool) {
 	return done
 }
 
-// Await sleeps as Wait does, or for just the whole of a nap. But it leaves the sockets for Ready, which another goroutine may call meanwhile.
+// Await sleeps as Wait does, but returns no sockets: it leaves them for Ready, which another goroutine may call meanwhile. It also returns
+// when it has slept until the end of a nap. It reports false once the set is closed.
 func (s *Set[T]) Await() (open bool) { return s.system.wait(s.peek) == nil }
 
 func (s *Set[T]) peekOrArm(uintptr) (done bool) {

@@ -21,11 +21,12 @@ var parentDeathSignal = func() (signal int32) {
 	return signal
 }()
 
-// execCoarsely replaces this process's program, if that is needed anyway or lets the kernel fire the new program's timers some milliseconds late.
-// Whenever a Go program wakes, the runtime's monitor thread polls every 20 µs until it sleeps again. For
-// a station, which wakes often and briefly, that is a sixth of all its work. The monitor also wakes another thread for
-// any sync that outlasts its nap. A thread can set only
-// its own timer slack, and the monitor is started before main, but the setting is inherited across exec.
+// execCoarsely replaces this process's program, with a coarse timer slack, which lets the kernel fire timers some milliseconds late. It
+// returns without doing so if the slack cannot be changed and the exec is not needed for another reason.
+//
+// Whenever a Go program wakes, the runtime's monitor thread polls every 20 µs until it sleeps again. For a station, which wakes often and
+// briefly, that is a sixth of all its work. The monitor also wakes another thread for any sync that outlasts its nap. A coarse slack slows
+// the monitor down. A thread can set only its own slack, and the monitor is started before main, but the setting is inherited across exec.
 // A slack that the operator has set (TimerSlackNSec in systemd) is left alone.
 func execCoarsely(program string, needed bool) {
 	runtime.LockOSThread()
@@ -47,7 +48,7 @@ func timerSlack() time.Duration {
 
 var hasCoarseTimers = timerSlack() == coarseSlack
 
-// sharpenTimers undoes that for the calling thread, which is not the monitor.
+// sharpenTimers gives the calling thread the default timer slack again, so that only the monitor thread stays coarse.
 func sharpenTimers() {
 	if hasCoarseTimers {
 		_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(defaultSlack), 0)

@@ -26,7 +26,7 @@ func (p *Process) FateOf(run uint64, at machine.ID) machine.Fate {
 	switch {
 	case slices.Contains(p.folder.left, fmt.Sprint(run)):
 		return machine.Left
-	// Signal 0 is not sent. An id that is in use again only hides the end.
+	// Signal 0 only tests whether the process exists. If its PID is in use again, the end is missed, which is safe.
 	case at.Processes != 0 && at.Processes == p.MachineID.Processes && at.PID > 0 && errors.Is(syscall.Kill(at.PID, 0), syscall.ESRCH):
 		return machine.Gone
 	}
@@ -38,7 +38,8 @@ func readLeft(dir string) []string {
 	return strings.Fields(string(text))
 }
 
-// noteLeft must follow the last call of the logic. Any copy of the folder with the note then has all that this process acknowledged.
+// noteLeft records in a station's folder that this process has stopped in order. It must follow the last call of the logic, so that any
+// copy of the folder with the record has all that this process acknowledged.
 func (p *Process) noteLeft() {
 	if p.Self.Role != view.Station {
 		return

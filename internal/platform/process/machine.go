@@ -106,7 +106,8 @@ const onlyMachine = 1
 var errNoMachineID = errors.New("this machine has no readable firmware UUID and no network card with its maker's address, so after a power cut " +
 	"this station could not be told from a copy of it, and would lose readings: give --machine-id a value that no other machine has, and that is not copied with the disk, or give --volume-id")
 
-// identify makes sure that a station can prove a reboot. Otherwise its disk would be no evidence after a power cut.
+// identify refuses a station that has no id of its machine or volume, unless the whole cluster is on loopback. Without one it could not
+// prove after a power cut that its earlier process has ended, and its disk would be no evidence for closing an epoch.
 func (p *Process) identify() error {
 	if p.Self.Role != view.Station || p.MachineID.Hardware != 0 || p.MachineID.Volume != 0 {
 		return nil

@@ -70,11 +70,12 @@ func connectionMemory(available int) int {
 	return min(available/2, most)
 }
 
-// EarlyCollector returns a function to call once a second, at a moment when nothing waits for the process.
-// It begins a garbage collection if the runtime might otherwise begin one before the next call.
+// EarlyCollector returns a function to call once a second, at a moment when nothing waits for the process. The function begins a garbage
+// collection if the runtime might otherwise begin one before the next call.
 //
-// A collection would take the cores that a rush of work needs, so there is one when a rush is near, and one when it is over. The function
-// reports whether garbage should be let grow, which is until that second one has ended: with a goal that the heap has passed, all work would wait for it.
+// Its argument says that a rush, a burst of work that needs all cores, is near or under way. So that no collection takes those cores, it
+// collects once before the rush and once after it. Until the second collection has ended it returns true, and the caller should let garbage
+// grow: if the heap passed the collector's goal, all work would wait for a collection.
 func EarlyCollector() func(rush bool) (lenient bool) {
 	// The runtime starts no collection before the heap has grown this part of the way from its live size to its goal.
 	const leastRunway = 0.7

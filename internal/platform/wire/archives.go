@@ -13,13 +13,14 @@ func init() {
 	register[HandoffAck](123)
 }
 
-// A Series is a group's frames of one grace, or its arrivals. In messages about it, seconds are due seconds.
+// A Series names one sequence in a station's frame store: a group's frames, its arrivals, or its later frames of one grace of 0.9.0.
+// Messages name a later frame by its due second, which is its own second plus Delay.
 type Series struct {
 	Group city.StationID
 	Delay reading.Second `cbor:",omitempty"` // or ArrivalsDelay
 }
 
-// ArrivalsDelay names the series of what arrived in each second, which is kept where there are later graces.
+// ArrivalsDelay is the Delay of the series of arrivals, which stations keep in a city with late readings.
 const ArrivalsDelay reading.Second = -1
 
 // About returns the series of a message that embeds it.

@@ -58,7 +58,7 @@ func (c *coder) take(n int) (b []byte) {
 	return b
 }
 
-// has returns a condition that the writer knows.
+// has codes a boolean. A writer passes the condition and gets it back, and a reader gets what was written, so both take the same branch.
 func (c *coder) has(condition bool) bool {
 	if condition {
 		return c.uvarint(1) != 0
@@ -81,7 +81,7 @@ func number[T ~uint8 | ~uint16 | ~int32 | ~int64 | ~uint32 | ~uint64](c *coder, 
 	}
 }
 
-// blob tells nil from empty.
+// blob codes a slice of bytes, and keeps the difference between nil and empty.
 func (c *coder) blob(p *[]byte) {
 	if !c.has(*p != nil) {
 		return
@@ -104,7 +104,7 @@ func (c *coder) array(b []byte) {
 	}
 }
 
-// list allocates for a long one only as its items prove to be there.
+// list codes a slice. A reader allocates for a long one only as its items prove to be there, so a false length costs little memory.
 func list[T any](c *coder, p *[]T, item func(*coder, *T)) {
 	const trusted = 1 << 10
 	for i, n := 0, c.length(len(*p)); i < n && c.err == nil; i++ {
@@ -139,7 +139,7 @@ func smallNumbers[T ~uint16](c *coder, p *[]T) {
 	*p, c.in = values, in
 }
 
-// seldom leaves a field to the CBOR library, if it is set.
+// seldom codes a field that is rarely set: a boolean, and then the field in CBOR if it is set.
 func (c *coder) seldom(p any, set bool) {
 	switch {
 	case !c.has(set):

@@ -62,7 +62,7 @@ type Heartbeat struct {
 	FirstCluster bool       `cbor:",omitempty"` // from a coordinator: an operator has said that the city has had no other
 
 	Archive  *view.Archive `cbor:",omitempty"` // from a coordinator: the settings in its city file
-	TimeZone string        `cbor:",omitempty"` // likewise
+	TimeZone string        `cbor:",omitempty"` // from a coordinator: the time zone in its city file
 }
 
 // Seen is the newest revision that a node has seen, in any of its processes.
@@ -78,7 +78,8 @@ type CentreTime struct {
 	Stations int64 `cbor:",omitempty"` // for a merger: the stations' time, if the leader knows it
 }
 
-// TurnedAway is who has taken a coordinator for the leader since its last heartbeat.
+// TurnedAway says who has wrongly taken a coordinator for the leader since its last heartbeat: which nodes, and whether any caller of its
+// API.
 type TurnedAway struct {
 	Nodes []string `cbor:",omitempty"`
 	Calls bool     `cbor:",omitempty"`
@@ -185,7 +186,8 @@ type LayoutProgress struct {
 	Cramped   bool `cbor:",omitempty"` // some queries have no room until the older layout has gone
 }
 
-// Written says before which seconds of arrival the store has what it should of some territories.
+// Written is a merger's report of how far it has written history and the archive for some territories. Each second says that the store has
+// all that it should of the earlier seconds of arrival, so that stations need not hold their frames for it.
 type Written struct {
 	Recorded reading.Second `cbor:",omitempty"` // of history
 	Archived reading.Second `cbor:",omitempty"`

@@ -47,7 +47,7 @@ type SealedFrame struct {
 	Previous   epoch.Link `cbor:"-"` // of the second before
 	Compressed []byte     `cbor:"-"`
 	Arrivals   []byte     `cbor:"-"` // if the epoch has a late_s, and the receiver's log lacks them
-	Entries    [][]byte   `cbor:"-"` // likewise, if the epoch has no late_s
+	Entries    [][]byte   `cbor:"-"` // if the epoch has no late_s, and the receiver's log lacks them
 }
 
 // A ChainRequest asks for the digests that lead to a link.
@@ -86,8 +86,8 @@ type HeldReply struct {
 	Held []reading.Second
 }
 
-// A SyncedRequest asks how far a station's disk has a series, from a second on. A log is cut only once two have its
-// first frames, or with later graces its arrivals. The reply for those covers the first frames too.
+// A SyncedRequest asks how far a station's disk has a series, from a second on. A log is cut only once two disks have the frames of its
+// seconds and, in a city with late readings, their arrivals. A reply about arrivals covers the frames too.
 type SyncedRequest struct {
 	Series
 	From, Through reading.Second

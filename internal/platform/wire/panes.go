@@ -6,7 +6,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Between the mergers of different territories: kinds 80 to 99, of which 82 is retired.
+// Between the mergers of different territories: kinds 80 to 99, apart from those in windows.go.
 func init() {
 	register[Panes](80)
 	register[PanesRequest](81)

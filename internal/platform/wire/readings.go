@@ -91,9 +91,10 @@ type ForwardedBatch struct {
 	ID    uint64   // never used for another batch, even after a restart
 	Group city.StationID
 	Batch packed.Batch
-	// Lent says that the readings' home will not save them unless this group lacks them, or not at all. Once their seconds are over, they are only looked up.
+	// Lent says that the readings' home will save them only if this group lacks them, or will not save them at all. Once their seconds are
+	// over, this group only looks them up.
 	Lent bool
-	// Through is then the last second in which the group may have been their home, or 0.
+	// Through is, with Lent, the last second in which this group may have been the readings' home, or 0.
 	Through reading.Second
 }
 
