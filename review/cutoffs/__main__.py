@@ -102,12 +102,12 @@ def register(readers: Readers, roads: Map, graces: list[int]) -> None:
     spawn(readers.roam, "roads")
 
 
-def report_stalls() -> None:
+def report_stalls(machines: Machines) -> None:
     """A stall excuses nothing, but helps to explain a missed time."""
     while True:
         before = now_ms()
         time.sleep(0.1)
-        if now_ms() - before > 1100:
+        if now_ms() - before > 1100 and any(node.process.returncode is None for node in machines.named() if node.process):
             print(before, f"this program stalled for {now_ms() - before - 100} ms", flush=True)
 
 
@@ -140,7 +140,7 @@ def run(options: argparse.Namespace) -> Record:
     operations.note_graces()
     register(readers, Map(streets, 8, random.random() < 0.3), graces)
     kafka = options.kafka and exports.KafkaExport(options.kafka, machines, readers, ["roads", "q0", "q1", "q2"])
-    spawn(report_stalls)
+    spawn(report_stalls, machines)
     spawn(readers.keep_changing, Random(f"streets {options.seed}"))
     time.sleep(12)
     plan = [name + random.choice(["", "", "+surge"]) for name in random.sample(DRAWN, options.faults)]

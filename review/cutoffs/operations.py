@@ -41,15 +41,15 @@ class Operations(Mishaps):
         self.demand("F1", 30, lambda: not self.call("GET", "/v1/status").get("leader"))
         return self.machines.command("upgrade", "finalize")
 
-    def refuses_to_run(self, node: Node, old: Path, new: Path) -> None:
-        """Starts a node that is down with the old program, and then with the new."""
+    def refuses_to_run(self, node: Node, old: Path, new: Path, may_wait: bool = False) -> None:
+        """Starts a node that is down with the old program, and then with the new. One that has missed the finalizing may wait to be admitted."""
         node.program = old
         self.machines.start(node)
         try:
             self.note("P3", node.process.wait(45) != 0, f"{node} ended without an error")
         except subprocess.TimeoutExpired:
-            self.note("P3", bool(self.machines.unhealthy(node)), f"{node} is healthy with the old program")
-            self.machines.note(node, "still runs with the old program:", self.machines.unhealthy(node))
+            waits = self.machines.unhealthy(node)
+            self.note("P3", may_wait and bool(waits), f"{node} runs with the old program: {waits}")
             self.machines.kill(node)
         node.program = new
         self.machines.start(node)
@@ -95,7 +95,7 @@ class Operations(Mishaps):
             self.linger(0, 2)
         self.machines.replace_disk(self.random.choice(absent), None)
         with ThreadPoolExecutor() as pool:
-            list(pool.map(lambda node: self.refuses_to_run(node, old, new), absent))
+            list(pool.map(lambda node: self.refuses_to_run(node, old, new, may_wait=True), absent))
             self.machines.kill(*(coordinators := self.machines.named("coordinator")))
             list(pool.map(lambda node: self.refuses_to_run(node, old, new), coordinators))
         done, said = self.finalize()
