@@ -185,8 +185,10 @@ These changes were read by someone who wrote none of them. The tests were not ru
 | The simulation excuses a close whose only two holders both lost their disks (d0e7ecb0). | Fair. It needs two bad disks in one epoch, no other holder and no copy left, and excuses only `incomplete`. It is a little wide: it does not ask whether the third member's log could have proved those seconds. |
 | Two tests of narrow uplinks send no tags (67500cce). | They have the workload that their times were set for, so nothing that they had is lost. But with tags they failed in four seeds of four, and no test now times a tagged recovery on such links. The manual states the cost. |
 | Schemathesis takes 431 for a refusal (f705c516). | Fair. It is a documented refusal, and valid requests still may not get it. |
-| The archive must pass only the seconds that were given up (501751ef). | Fair for the half of the seeds that stop both replacements. Looser for the others, in which the archive could still be held to the last minute. |
+| The archive must pass only the seconds that were given up (501751ef). | Fair for the half of the seeds that stop both replacements. Looser for the others, which d1845ff1 holds to the last minute again. |
 | The lab takes a delayed acknowledgement after a give-up as `unknown` (263b9aad). | Looser: it no longer demands that such a reading counts. `review/cutoffs` demands that, in the archive and in every answer. |
 | One vehicle's simulation kept the real rate for opening an area (1f7f6f55). | That hid a wrong standstill. 824f1c12 mended the product, and took the change back. |
 | The mergers' tests close an area after one quiet second, and the product after ten minutes (84358088). | Fair, since closing would otherwise not be reached. A new test has the real time. |
 | Mock servers have addresses of their own (0fe1ba2c), a test of routing has no backup (349a42bb), and the guide's test finds its files by a variable (09d04882). | Fair. No assertion changed. |
+| The test of loans no longer excuses the seal after a router's traffic stops (5b522ba3), and the rolling upgrade tries an old coordinator too (2f1b1426). | Stricter. |
+| A young cluster's rule has `no_verdict`, so the test gets `no_data` by removing its query; a test's slow segments go 3.5 m/s, and not 3 (b73e1f14). | Fair. Both asserted what was changed on purpose, and the new behaviour has two tests of its own. |

@@ -9,8 +9,8 @@ held real processes to the manual, as was [done for 0.8.0](independent-check.md)
 
 | | |
 |---|---|
-| After `upgrade finalize`, a coordinator with the old program did not refuse to start. | It could not read the cluster's row, and said that its folder was of no cluster, and to put that back or empty it. An operator who did so for two would have lost the store. The authors' test tried only a station. |
-| A node that missed the finalizing, and has the old program, waits for ever. | It is never healthy, which is safe. But it refers to the coordinators' `/healthz`, and the reason is in the leader's log. |
+| After `upgrade finalize`, a coordinator with the old program did not refuse to start. | It could not read the cluster's row, and said that its folder was of no cluster, and to put that back or empty it. An operator who did so for two would have lost the store. The authors' test tried only a station. Mended in 2f1b1426. |
+| A node that missed the finalizing, and has the old program, waits for ever. | It is never healthy, which is safe. It referred only to the coordinators' `/healthz`, and now also to the leader's log, which has the reason. |
 | `gridline-readings/3` has only code 16 for a delayed reading. | A sender of 0.9.0 that numbers the graces by its own city file, and not by the stated list, reads that as the first of them. The changelog says so. |
 
 ## The checker
@@ -51,6 +51,13 @@ Up to ten clusters shared six cores of a busy machine. An answer that several su
 | 20 | 457ec805 | drawn faults, with tags on uplinks of 2 Mbit/s, and a grace of 150 ms | 0.5 M | 42,514 | none |
 | 24 | 3fd28ecf | no store, a long stop, and several lost disks, after which only numbers are judged | 0.5 M | 42,078 | none |
 | 25 | 3fd28ecf | `run.py`, without a `late_s`: 29 faults | 1.2 M | 75,555 | none |
+| 27 | 1dc66766 | old disks without a store, a long stop, backfills, stalled hand-overs | 0.4 M | 50,725 | none |
+| 28 | 1dc66766 | all stations stop in six moves, at 40,000 readings a second | 9.0 M | 56,026 | none |
+| 29 | 1dc66766 | hubs are made, and die; no window lacked its numbers | 1.8 M | 61,558 | none |
+| 111 | 15da432e | hubs are dissolved, with faults | 1.9 M | 65,933 | none |
+| 112, 114 | 15da432e | drawn faults, on uplinks of 16 and 2 Mbit/s | 1.5 M | 141,414 | none |
+| 113 | 15da432e | an upgrade with faults | 0.5 M | 60,331 | none |
+| 115 | 15da432e | three overloads, with 23.9 million sheddings | 5.5 M | 32,003 | none |
 
 - **The stall** was the machine's. Four unrelated clusters lost their leaders in the same 15 s, and all of seed 22's gaps came at its end. The checker now prints its own stalls, and excuses none.
 - **Seed 2** failed for two things that the manual allows. `unmatched` is absent while it is not known, and a reading that was given up and saved again has a new age. With those mended its record holds.
@@ -62,7 +69,7 @@ Every saved reading counted once, every query and every final step of history wa
 The first try of format 8 has no verdict: the old program made no backup, and the checker did not keep its reason. That was in the half minute that is named below.
 
 **Long periods.** 80 days with 2 million imported readings were asked about 724 times, in four time zones and across a change of the clocks. That was before and after they were summed, while the gateways were killed,
-and after three days were replaced. All 97,454 answers were right.
+and after three days were replaced. All 97,454 answers were right, and so were 115,021 of another seed at 15da432e.
 
 ## Six machines in three zones
 
@@ -79,7 +86,7 @@ It now speaks `gridline-readings/4`, and demands the exact count. No answer was 
 | they return after a minute on new hardware, with their ids | 2,132 | 888, likewise | 48 |
 | they return without their ids; without their disks | 19,916; 19,864 | 9,080; 9,048 | 72 |
 
-The late windows of the third and fourth rows fall in the same half minute, in which an unrelated cluster on the same disk took 24 s to start. We take that for a stall of the disk. With the script's first version both rows had none.
+The late windows of the third and fourth rows fall in the same half minute, in which an unrelated cluster on the same disk took 24 s to start. We take that for a stall of the disk. With the script's first version both rows had none, and nor had the fourth at 15da432e, with its folders in memory.
 In the last row the doubt stays, since the script knows neither `--volume-id` nor `machine remove`.
 
 After a long cut between the coordinators, a firewall that forgets, and a leader that loses large packets, the cluster went on within 8 s. Two further cases no longer have their premise.
