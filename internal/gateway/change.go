@@ -9,7 +9,8 @@ import (
 // generation that its subscriber has not read to the end. These gaps come from the query's row, so every gateway can give them,
 // even one that started after the change.
 
-// continues reports whether a ring is of the next generation of an old one, which may be nil. If so, it takes over that one's subscribers.
+// continues reports whether r is the ring of a later generation of old's query. old may be nil. If so, it gives each of old's subscribers
+// that wants r a cursor on it, which goes on from where that subscriber has read.
 func (r *windowRing) continues(old *windowRing) bool {
 	if old == nil || old.FirstKey() != r.FirstKey() {
 		return false

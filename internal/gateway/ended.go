@@ -50,7 +50,8 @@ func (s *Subscriber) missedEndings() (missed []*windowRing) {
 	})
 }
 
-// missedOf picks from the remains of one id. A query's last generation stands for its earlier ones.
+// missedOf returns those of one id's remains that the subscriber may have missed windows of. A query's last generation stands for its
+// earlier ones.
 func (s *Subscriber) missedOf(ended []*windowRing) (missed []*windowRing) {
 	if len(ended) == 0 {
 		return nil
@@ -68,8 +69,9 @@ func (s *Subscriber) missedOf(ended []*windowRing) (missed []*windowRing) {
 	return missed
 }
 
-// forgottenEnding is for a position which shows that r has replaced the query that was being read, or has stopped matching since, when the
-// coordinators have no record of that. It returns remains that state only what r's own row does.
+// forgottenEnding makes up remains where the coordinators no longer have a record of an ending. read is the subscriber's position under r's
+// id. If it shows that r has replaced the query that was being read, or that the query has stopped matching since, forgottenEnding returns
+// remains that state only what r's own row does. Otherwise it returns nil.
 func (s *Subscriber) forgottenEnding(r *windowRing, read Position) *windowRing {
 	if r == nil || r.once() || read.After == 0 || read.Key >= r.key || s.named != nil && !s.named[r.ID] {
 		return nil

@@ -20,7 +20,7 @@ const (
 	expired // it may have been answered while the gateway was away, but no merger has it any more
 	gap
 	noCPU    // a gap, since the mergers skipped it
-	noMemory // likewise
+	noMemory // a gap, since the mergers skipped it for want of memory
 	incomplete
 	complete
 )
@@ -51,7 +51,8 @@ func (w entry) putIncomplete(covered float64, list int) {
 	le.PutUint64(w[8:], math.Float64bits(covered))
 }
 
-// putSkipped marks a held window that no merger has done more than skip.
+// putSkipped marks a held window that mergers have only skipped so far. A covered fraction of -1 says so, and the list's place has the
+// shortage.
 func (w entry) putSkipped(s answer.Shortage) {
 	w.putIncomplete(-1, int(s))
 }

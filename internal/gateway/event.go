@@ -138,7 +138,7 @@ func Prefetch(events []Event) {
 	}
 }
 
-// A Step is what an answer from history says besides.
+// A Step holds the further fields of an answer from history, which is about one step of a period and not about a window.
 type Step struct {
 	Start           reading.Second
 	CutoffMS        int64

@@ -11,6 +11,14 @@
 // overwritten its next window, it reads a gap.
 //
 // Nothing here is durable. A new gateway has the mergers replay the last five minutes.
+//
+// The package uses these words:
+//
+//   - A ring is a windowRing. A changed query is a new generation, with a new key and a new ring.
+//   - A window is held while the gateway has an incomplete answer, and waits for a better one.
+//   - A query's remains are a ring without answers. They outlast a deletion, so that a subscriber can be given the last gap.
+//   - A position or an offset says how far a subscriber has read, in a form from which any gateway can resume.
+//   - A source is a merger. The gateway is isolated while it hears no merger of some territory.
 package gateway
 
 import (
@@ -77,7 +85,7 @@ type Gateway struct {
 	nextTick    time.Duration
 	warmUpUntil time.Duration // until then, delayed answers may still arrive, so no window counts as overdue
 	isolated    atomic.Bool
-	isolatedAt  time.Duration // when it last was
+	isolatedAt  time.Duration // when it was last isolated
 	lanes       [mostLanes]lane
 	counts      Counts
 	slow        slowAnswers
@@ -234,8 +242,8 @@ func (g *Gateway) Ready(node.Now) error {
 	return nil
 }
 
-// Healthy returns nil once a subscriber could move here from another gateway and not wait. After that it
-// always does: a gateway that has lost its mergers is still needed, to say so.
+// Healthy returns nil once the gateway has caught up, so that a subscriber could move here from another and not wait. After that, losing
+// the mergers does not make it unhealthy: it is still needed, to tell its subscribers so.
 func (g *Gateway) Healthy(now node.Now) error {
 	if err := g.Ready(now); err != nil {
 		return err
@@ -256,7 +264,7 @@ func (g *Gateway) SetPassedTime(now node.Now, millis int64) { g.clock.Passed(now
 // Millis is a time that the cluster's clock has passed.
 func (g *Gateway) Millis(now node.Now) int64 { return g.clock.Millis(now) }
 
-// FurthestMillis is Millis, but answers that have lain in a socket do not move it back.
+// FurthestMillis is like Millis, but is not moved back by answers that have waited in a socket, as they do during a pause.
 func (g *Gateway) FurthestMillis(now node.Now) int64 { return g.clock.Furthest(now) }
 
 // View returns the gateway's view.

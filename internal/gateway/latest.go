@@ -32,8 +32,8 @@ func (g *Gateway) ReadLatestOf(queries []*Query, keys []uint64, events []Event) 
 	}
 }
 
-// inherit keeps the newest window of the generation before, so that a change takes no query out of a ranking.
-// It is shown under the present name, labels and limit.
+// inherit gives a new ring the newest window of old, the ring of the query's previous generation, which may be nil. That window is shown
+// until the new generation has one, so that a change takes no query out of a ranking. It is shown under the present name, labels and limit.
 func (r *windowRing) inherit(old *windowRing) {
 	if old == nil || old.FirstKey() != r.FirstKey() || old.MinCount != r.MinCount {
 		return

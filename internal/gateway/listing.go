@@ -42,7 +42,8 @@ func (l *Listed) Name() string { return l.Text[l.nameAt:] }
 // KeepsHistory reports whether the query's readings are summed in bins.
 func (l *Listed) KeepsHistory() bool { return l.Query.KeepsHistory() }
 
-// A Listing is the standing queries at one moment. It never changes, so any goroutine may read it.
+// A Listing is the standing queries at one moment. It never changes, so any goroutine may read it. The gateway's own listing is copied on
+// write, a block at a time.
 type Listing struct {
 	blocks  []*listedBlock
 	version int // blocks of earlier versions are shared with other listings, and are copied before they are changed

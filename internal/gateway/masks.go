@@ -98,7 +98,8 @@ func (r *reach) has(c *city.City, q *view.Query) bool {
 	return touches
 }
 
-// hear takes what a merger knew of the masks, and reports whether that is all that the gateway does.
+// hear takes what a merger knew of the masks when it made some answers. It reports whether the merger knew every change that the gateway
+// does. If not, its answers may count masked seconds.
 func (m *masks) hear(changes int, masked []view.SecondRange) bool {
 	if changes > m.heardChanges {
 		m.heard, m.heardChanges = masked, changes

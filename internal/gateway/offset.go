@@ -13,11 +13,12 @@ type Position struct {
 	After reading.Second // the windows that end by then have been read
 	// Unless Key is 0, queries with greater keys were not known yet, so After says nothing of them.
 	Key uint64
-	// Unless Made is 0, nor were queries that were made in a later second. They have smaller keys only in a new cluster that was founded as the first.
+	// Unless Made is 0, queries that were made after that second were not known yet either. That matters only in a new cluster which was
+	// founded as its city's first, since its keys begin again and may be smaller than Key.
 	Made reading.Second
 }
 
-// ofQueryMade returns the position as it holds for a query that was made at some time.
+// ofQueryMade returns the position as it holds for a query that was made at some time: the zero Position if the query is newer than Made.
 func (p Position) ofQueryMade(millis int64) Position {
 	if p.Made != 0 && reading.SecondOf(millis) > p.Made {
 		return Position{}
@@ -40,11 +41,12 @@ func (e *Event) Position() Position {
 
 // An Offset is a point in a stream from which any gateway can resume without missing a window.
 //
-// A position advances without the queries that have been deleted. A gateway that does not yet know of a deletion would resume that
-// query with windows missing, and it cannot tell which query it is. So it goes back to where the stream began. That only causes
-// repeats, and none for a subscriber that gives a position for each query.
+// Position advances without regard to queries that have been deleted. A gateway that does not yet know of a deletion would resume that
+// query with windows missing, and it cannot tell which query it is. So a gateway whose view is older than Revision goes back to Origin,
+// where the stream began. That only causes repeats, and none for a subscriber that gives a position for each query.
 //
-// In an offset, a window counts as ending later by its query's delay. A query that waits for an hour would otherwise take all others back an hour.
+// In an offset, a window counts as ending later by its query's delay. A query that waits for an hour would otherwise take all others back
+// an hour.
 type Offset struct {
 	Position
 	// Position holds for views from this revision on, and Origin for older ones. With 0, Position holds for all.

@@ -35,7 +35,8 @@ type pause struct {
 	readUntil time.Duration // until then, the gateway may be reading requests that came during it
 }
 
-// RevisionBeforePause returns 0, unless a request that is read now may have waited through a pause.
+// RevisionBeforePause returns the view's revision from before the process was paused, if a request that is read now may have waited through
+// that pause. Otherwise it returns 0. Such a request must not write over later changes.
 func (g *Gateway) RevisionBeforePause(now node.Now) int64 {
 	g.detectPause(now)
 	if now.Mono < g.pause.readUntil {

@@ -141,8 +141,9 @@ func (g *Gateway) dropRing(now node.Now, r *windowRing, next *view.Query) {
 	r.wakeCursors()
 }
 
-// limitUnread lets go of the deleted queries once they take too much memory. The coordinators have given
-// their room to new queries, so a subscriber that reads nothing could otherwise hold any number of them.
+// limitUnread frees the unread answers of deleted queries, once they take over a quarter of the memory. The coordinators have given those
+// queries' room to new ones, so a subscriber that reads nothing could otherwise hold any amount. Subscribers first lose the answers and
+// keep the last gaps. If that is not enough, they lose the gaps too.
 func (g *Gateway) limitUnread() {
 	isOver := func() bool { return g.Memory > 0 && g.unread > g.Memory/4 }
 	if isOver() {

@@ -68,8 +68,8 @@ func (e *endedQueries) deletionOf(r *windowRing) *windowRing {
 	return nil
 }
 
-// offerUnseen gives subscribers the gaps of the generations that came, and were deleted, while this gateway was behind.
-// Dropped has the rings that it had until then.
+// offerUnseen gives subscribers the last gaps of generations that were made and deleted while this gateway was behind, so that it never had
+// their rings. dropped has, by id, the rings that the same update has dropped.
 func (g *Gateway) offerUnseen(remains []*windowRing, dropped map[string]*windowRing) {
 	for _, r := range remains {
 		if len(g.subscribers) == 0 || r.key <= g.maxKey || g.ended.deletionOf(r) != r {

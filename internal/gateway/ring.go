@@ -133,7 +133,8 @@ func (r *windowRing) firstUnallocated() reading.Second {
 	return r.oldest + reading.Second(r.capacity)*r.step()
 }
 
-// number counts the query's windows from its key, so that queries which were made together begin their pages in different seconds.
+// number returns a window's number in r.entries. It starts at an offset taken from the query's key, so that queries which were made
+// together do not all allocate their next page in the same second.
 func (r *windowRing) number(end reading.Second) uint64 {
 	return uint64(uint8(r.key)) + uint64((end-r.firstEnd)/r.step())
 }
@@ -241,8 +242,9 @@ func (r *windowRing) hold(now node.Now, from mergerID, a *answer.Answer) {
 	}
 }
 
-// holdSkipped notes that a merger has skipped a window. Any answer from the other merger is better. If that skips
-// it too, and they are the only ones that could answer, the gap need not wait for the query's patience.
+// holdSkipped notes that a merger has skipped a window, and holds the window, since any answer from the other merger is better. pair says
+// that only those two can answer. If both have skipped the window, it becomes a gap without waiting for the query's patience, and closed is
+// true.
 func (r *windowRing) holdSkipped(now node.Now, from mergerID, a *answer.Answer, pair bool) (closed bool) {
 	r.makeRoom(a.End)
 	r.answered = max(r.answered, a.End)

@@ -21,7 +21,7 @@ type Table struct {
 	unmatched *uint64         // nil if it is not known, or is withheld
 }
 
-// A Row is what an event of one segment says besides. It is zero in any other event.
+// A Row holds the further fields of an event that is about one segment of a network. It is zero in any other event.
 type Row struct {
 	Map        *Map
 	Segment    roads.Segment
@@ -58,7 +58,7 @@ func (r *RowReader) Read(whole *Event, s roads.Segment, e *Event) {
 	}
 }
 
-// read returns why the segment has no answer, or else gives e that.
+// read sets e's answer to a segment's row and returns "", or else returns the reason why the segment has a gap.
 func (r *RowReader) read(whole *Event, s roads.Segment, e *Event) Reason {
 	i, found := r.find(whole.Table.pieces[s>>table.PieceBits], int(s%table.PieceSegments))
 	if !found {

@@ -78,7 +78,7 @@ type cursor struct {
 
 	queued   bool
 	held     bool // the subscriber has read another generation, which may have replaced this one
-	wentBack bool // a greater key was known before, so only Position.Made can tell that the query is unread
+	wentBack bool // the subscriber has read a greater key under this id, so only Position.Made can show that this query is unread
 
 	earlier   Position // how far the query's earlier generations have been read
 	successor *cursor  // on the next generation, once the query has been changed

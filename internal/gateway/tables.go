@@ -19,13 +19,13 @@ import (
 const (
 	// Windows are not given up while overdue pieces keep coming with no longer a pause than this, or while their map is being loaded.
 	piecePause = 2 * time.Second
-	// That delays a gap by at most this long.
+	// longestCatchUp is the most by which that waiting delays a gap.
 	longestCatchUp = 30 * time.Second
 
 	mapRetry = 2 * time.Second
 )
 
-// tables are a ring's.
+// tables holds the tables of one ring's windows.
 type tables struct {
 	byEnd     map[reading.Second]*collected
 	bytes     int
@@ -147,7 +147,8 @@ func (r *windowRing) readTable(e *Event) {
 	e.Table = c.shown
 }
 
-// spreadGap makes a gap of a query on a network one of each segment. Without a map, it stays one gap of the whole query.
+// spreadGap gives a gap of a query on a network a Table, so that it is sent as one gap for each segment. Without a loaded map, it stays one
+// gap of the whole query.
 func (g *Gateway) spreadGap(e *Event) {
 	if e.Table != nil || e.Query == nil || e.Query.Network == "" {
 		return
@@ -276,8 +277,8 @@ func (g *Gateway) catchingUpOnTables(now node.Now) bool {
 type Network struct {
 	Query   *Query
 	Map     *Map  // nil until it is loaded
-	NextMap *Map  // of its network's newest version, likewise
-	Failure error // why either is not, if a try has failed
+	NextMap *Map  // of its network's newest version; nil until it is loaded
+	Failure error // why a map is not loaded, if a try has failed
 	Newest  Event // which has a Table on that map; or its Query is nil
 }
 

@@ -16,6 +16,9 @@
 // A road that cannot be told apart from another gets no verdict: each of its windows is missing data.
 //
 // A rule's state is a function of its query's answers. Package ruler keeps the states, and delivers their alerts.
+//
+// A rule's hold time, HoldS, is for how long a breach must last before its alert fires. A place is a query, or one segment of a query on a
+// network. A place is mixed if it cannot be told apart from another road, such as a street above a tunnel.
 package alert
 
 import (
@@ -116,8 +119,8 @@ type State struct {
 	Data      Episode   `json:"data"`
 	Value     api.Value `json:"value"` // of the newest breach
 
-	CutoffMS   int64 `json:"cutoff_ms,omitempty"`  // of that breach
-	Final      bool  `json:"final,omitempty"`      // no late reading could add to it
+	CutoffMS   int64 `json:"cutoff_ms,omitempty"`  // the cut-off of the newest breach
+	Final      bool  `json:"final,omitempty"`      // no late reading could add to the newest breach
 	Standstill bool  `json:"standstill,omitempty"` // the newest breach was a standstill
 	Mixed      bool  `json:"mixed,omitempty"`      // data is missing because the query takes in another road
 
@@ -138,7 +141,8 @@ type State struct {
 // HasEpisode reports whether the state has anything that a later window builds on.
 func (s *State) HasEpisode() bool { return s.Speed.Firing || s.Data.Firing || s.Holds() }
 
-// Holds reports whether an alert may fire after further windows. The state must then be saved as it goes on.
+// Holds reports whether a hold time is running, so that an alert may fire after further windows. The state must then be saved as it goes
+// on.
 func (s *State) Holds() bool {
 	return !s.Speed.Firing && (s.Speed.SinceMS != 0 || s.Run != Run{}) || !s.Data.Firing && s.Data.SinceMS != 0
 }
@@ -206,7 +210,8 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 	return s
 }
 
-// settle reports whether windows have lacked readings for so long that the first such window is final, with no late reading for any of them.
+// settle counts one more window, which is unsettled if it lacks readings that may still come. It reports whether windows have lacked
+// readings for so long that the first of them is final, and no late reading has come for any. The road is then taken to be empty.
 func (s *State) settle(unsettled bool, endMS int64, f answer.Flow) bool {
 	if !unsettled || f.Lagging {
 		s.EmptyMS = 0
@@ -236,7 +241,8 @@ func (s State) Unwatched(atMS int64) State {
 	return State{CreatedMS: s.CreatedMS, EndMS: max(atMS, s.EndMS), FirstKey: s.FirstKey, reason: notWatched}
 }
 
-// ShownAs returns the state, changed to display under the same name as another state that has no episode. No later step depends on the changed fields.
+// ShownAs returns the state with the fields that decide its Name taken from other, which has no episode. No later step depends on those
+// fields.
 func (s State) ShownAs(other *State) State {
 	s.Last, s.NoVerdict = other.Last, other.NoVerdict
 	return s

@@ -13,7 +13,7 @@ import (
 // Answers name no vehicles. A silence between two slow readings may be the wait for a standing bus's next report, or an empty
 // road between two cars' stops. Only the rule's ReportS can say which.
 
-// shortSilenceS never starts a hold time again.
+// shortSilenceS is a silence, in seconds, that is too short ever to start a hold time again.
 const shortSilenceS = 5
 
 // A windowFlow is what a rule knows of a window besides its answer.
@@ -36,7 +36,8 @@ type Run struct {
 	Reports  int   `json:"reports,omitempty"`   // how many came too long after it for one stop
 }
 
-// longestSilenceMS allows for one report that is lost or overtaken.
+// longestSilenceMS is the silence between readings that ends a Run. It is two intervals between reports, to allow for one that is lost or
+// overtaken.
 func (r *Rule) longestSilenceMS() int64 {
 	return 1000 * int64(max(2*cmp.Or(r.ReportS, r.window.seconds), shortSilenceS))
 }
@@ -47,7 +48,7 @@ func (r *Rule) speed() (mps float64, below bool) {
 	return *cmp.Or(r.ThresholdMPS, &mps), below
 }
 
-// follow adds a breach to the run of the state before it.
+// follow updates s.Run with the newest reading of a window that is a breach, and ends at endMS. s is still the state of the window before.
 func (r *Rule) follow(s *State, endMS int64) {
 	run, newestMS := &s.Run, endMS-1000*int64(r.window.After)
 	if run.FirstMS != 0 && newestMS <= run.NewestMS {
@@ -115,7 +116,8 @@ func (r *Rule) outweighsOneStop(a *api.Answer) bool {
 	return r.outnumbers(a, a.Count-w.Others)
 }
 
-// outnumbers reports whether a breach of a percentile or a share needs more slow readings than some.
+// outnumbers reports whether a breach of a percentile or a share needs at least answer.LeastOthers more slow readings than the given
+// number, so that those alone cannot have caused it.
 func (r *Rule) outnumbers(a *api.Answer, readings uint64) bool {
 	slowShare := r.Quantile
 	if r.BelowShare != nil {

@@ -48,7 +48,7 @@ func SpeedOf(r *api.Rule, e *gateway.Event) float64 {
 	return e.Answer.Values[0].Speed.MPS()
 }
 
-// shareOfLimit is also that of a usual speed, which takes the limit's place.
+// shareOfLimit returns the rule's threshold as a share of the speed limit or of the usual speed, or nil if it has no such threshold.
 func (r *Rule) shareOfLimit() *float64 {
 	return cmp.Or(r.BelowShareOfLimit, r.AboveShareOfLimit, r.BelowShareOfUsual)
 }
@@ -74,7 +74,8 @@ func (r *Rule) limit() (limit float64, below bool) {
 	return *cmp.Or(r.BelowMPS, r.BelowShare, r.AboveMPS, r.AboveShare), r.BelowMPS != nil || r.BelowShare != nil
 }
 
-// beyond allows for the rounding of readings: traffic at exactly a rule's speed is saved as a little faster or slower.
+// beyond reports whether a value is on the side of the rule's threshold on which the rule fires. It allows for the rounding of readings:
+// traffic at exactly a rule's speed is saved as a little faster or slower, and must not count.
 func (r *Rule) beyond(value float64) bool {
 	limit, below := r.limit()
 	saved := limit

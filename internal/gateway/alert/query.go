@@ -88,7 +88,8 @@ func (r *Rule) judge(s State, p gateway.Place, a *api.Answer, flow answer.Flow) 
 	return s
 }
 
-// WithData returns the state of a whole network after a window in which none of the segments that it stands for lacks data.
+// WithData is for the one state in which a rule tracks the missing data of a network's segments that have no states of their own. It
+// returns that state after a window in which none of them lacks data.
 func (s State) WithData(q *gateway.Query, endMS int64) State {
 	if endMS <= s.EndMS {
 		return s

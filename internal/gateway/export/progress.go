@@ -46,7 +46,7 @@ func ProgressAfter(last []api.Answer) Progress {
 	return p
 }
 
-// Rest cuts from the stream's next answers what the recording has.
+// Rest returns a resumed stream's next answers, without the windows and rows that the recording has already.
 func (p *Progress) Rest(answers []api.Answer) []api.Answer {
 	all := p.doubtful
 	if len(all) == 0 {
@@ -61,7 +61,7 @@ func (p *Progress) Rest(answers []api.Answer) []api.Answer {
 	return kept
 }
 
-// cut reports whether anything is left of an answer.
+// cut removes from an answer what the recording has already, and reports whether anything is left.
 func (all doubts) cut(a *api.Answer) bool {
 	had, isDoubtful := all[a.Query]
 	left := *cmp.Or(a.RowsLeft, new(int))

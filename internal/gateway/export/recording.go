@@ -40,7 +40,8 @@ const (
 	LogSuffix = ".partial.csv"
 
 	syncEvery, encodeEvery = time.Second, 100 * time.Millisecond
-	// After a conversion to Parquet, the next waits pauseFactor times as long as that one spent on rows that it will copy again, which grow ever more.
+	// Each conversion to Parquet copies all earlier rows again, and so takes ever longer. The pause before the next is pauseFactor times what
+	// the last spent on such repeated work.
 	pauseFactor = 10
 )
 

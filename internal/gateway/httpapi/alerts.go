@@ -118,7 +118,8 @@ func (h *alertHandlers) checkMatches(ctx context.Context, id string, r *api.Rule
 	return nil
 }
 
-// checkQueries refuses a rule that no query answers, unless it may be idle. So may one that is there already.
+// checkQueries refuses a rule for which no query has the figure that it watches, unless mayBeIdle. An unchanged rule that exists already
+// may always be idle.
 func (h *alertHandlers) checkQueries(ctx context.Context, id string, r *api.Rule, mayBeIdle, onNetwork bool) error {
 	if a, found := h.find(id); found && access.PrincipalOf(ctx).Owns(a.Owner) && reflect.DeepEqual(&a.Rule, r) {
 		mayBeIdle = true
@@ -141,7 +142,7 @@ func (h *alertHandlers) checkQueries(ctx context.Context, id string, r *api.Rule
 	})
 }
 
-// checkRule also sets the rule's OnNetwork.
+// checkRule makes all checks of a rule that is to be saved, and sets its OnNetwork.
 func (h *alertHandlers) checkRule(ctx context.Context, rule *alert.Rule, mayBeIdle bool) error {
 	id, r := rule.ID, &rule.Rule
 	narrows := r.Query != "" && (r.Selector != "" || len(r.Segments) > 0 || r.Bottleneck)

@@ -220,7 +220,8 @@ func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, fields w
 	}}, nil
 }
 
-// owesGap is false for a subscriber that states no positions, since it would be given the same gaps each time that it comes back.
+// owesGap is Gateway.OwesGap, but false for a subscriber that states no positions, which would be given the same gaps each time that it
+// comes back.
 func (h *answerHandlers) owesGap(sub gateway.Subscription) bool {
 	owes, _ := inspect(h.backend, func(node.Now) bool { return len(sub.AfterOf) > 0 && h.backend.OwesGap(sub) })
 	return owes

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// A question about a period becomes a job after the first time. A request for a job waits for the second.
+	// A question about a period gets a job in place of its answer after questionWait. A request for a job waits up to jobWait for the answer.
 	questionWait, jobWait = 3 * time.Second, time.Second
 	// leastSpanDays may be asked about whatever the archive's length, though most of that may be incomplete.
 	leastSpanDays = 400
@@ -36,7 +36,8 @@ type askReply struct {
 	Body     any
 }
 
-// answerFromArchive first waits for the period's end, if that is about to be sealed.
+// answerFromArchive answers a question about a period, by place and then by step. It first waits for the period's end, if that is about to
+// be sealed.
 func (h *questionHandlers) answerFromArchive(ctx context.Context, q question, progress func(float64)) (answers historyEvents, _ error) {
 	unconfirmed, failure := h.history.UnconfirmedMasks(ctx)
 	s, err := h.history.Source()
@@ -79,7 +80,8 @@ func (h *questionHandlers) reserveAnswers(p *access.Principal, q question) (*res
 	return held, held.add(bytes)
 }
 
-// askAboutPeriod takes over the caller's quota.
+// askAboutPeriod starts a job for a question, and replies with its answers or, after questionWait, with the job. It releases the quota that
+// the caller has acquired, at the latest when the job ends.
 func (h *questionHandlers) askAboutPeriod(ctx context.Context, in api.Question, c *city.City) (*askReply, error) {
 	principal := access.PrincipalOf(ctx)
 	var held *reservation
@@ -202,7 +204,7 @@ func (b *backend) checkBackfill(id string, q *api.Query) error {
 
 const backfillField = "body.backfill_from_ms"
 
-// checkBackfillAlone is the part of that which needs no cluster.
+// checkBackfillAlone is the part of checkBackfill that needs no cluster.
 func checkBackfillAlone(q *api.Query) error {
 	if q.BackfillFromMS != 0 && q.History != nil && !*q.History {
 		return invalid(backfillField, "the query keeps no history")

@@ -52,8 +52,9 @@ func (b *backend) withRevision(serve http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-// meantForArrival allows for a request that has lain unread, since its sender may have gone on at another gateway.
-// The kernel cannot know of a pause of the whole machine, so a long pause counts whatever that says.
+// meantForArrival ties a request to the revision at which it reached this machine. It may have lain unread since, while its sender went on
+// at another gateway. The kernel's time of arrival is wrong if the whole machine was paused, so after any pause the revision is at most
+// that from before it.
 func (b *backend) meantForArrival(ctx context.Context) context.Context {
 	beforePause, _ := inspect(b, b.RevisionBeforePause)
 	return b.control.MeantForArrival(ctx, access.Arrival(ctx), beforePause)

@@ -126,7 +126,7 @@ type operation struct {
 	streamed    *huma.Response            // describes the body of a PUT, if the handler reads that by itself
 	replies     map[string]*huma.Response // those that the handler's type does not show
 
-	parameters []string // the replies that the handler's type does not show
+	parameters []string // the names that its URLs may have; register fills them in
 }
 
 // register is the only way by which an operation is served.

@@ -44,7 +44,8 @@ func (w *rootReply) setWriting(begins bool) {
 	}
 }
 
-// cutStalledReplies needs mu, which keeps their handlers from returning meanwhile.
+// cutStalledReplies fails the root token's replies that have been blocked in a write for rootStall. The caller must hold mu, which keeps
+// their handlers from returning meanwhile.
 func (m *requestMemory) cutStalledReplies() {
 	for w, since := range m.writingSince {
 		if time.Since(since) >= rootStall {

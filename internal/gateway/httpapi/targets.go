@@ -15,7 +15,7 @@ type Target struct {
 	Labels  map[string]string `json:"labels"`
 }
 
-// targets needs no leader, because monitoring matters most when there is none.
+// targets lists the nodes for Prometheus. It needs no leader, because monitoring matters most when there is none.
 func (h *clusterHandlers) targets(context.Context, *struct{}) (*reply[[]Target], error) {
 	targets, err := inspect(h.backend, func(node.Now) []Target {
 		targets := []Target{}

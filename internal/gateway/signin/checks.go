@@ -31,8 +31,9 @@ type Sessions interface {
 // Providers word a removal in many ways, and some not at all, so no reason is read. Any refusal ends a session at once,
 // and any other failure ends it within LongestUnconfirmed.
 //
-// A provider may take each refresh token only once. So every gateway waits until a renewal has been unchanged for a while, and
-// the one that then changes it first has the turn. Only its first wait for a session goes by another gateway's clock.
+// A provider may accept each refresh token only once, so only one gateway may use it. Every gateway waits until a session's renewal record
+// has been unchanged for a while, and the one that then changes it first, by compare-and-swap, has the turn. Only a gateway's first wait
+// for a session depends on another gateway's clock.
 type Checks struct {
 	mu      sync.Mutex
 	timers  map[string]*timer

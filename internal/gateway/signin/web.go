@@ -63,7 +63,8 @@ func (s *sharedReads) RoundTrip(r *http.Request) (*http.Response, error) {
 	return &own, nil
 }
 
-// askUserInfo tells a refusal from an outage, which the library's errors do not.
+// askUserInfo sends a request to the provider's UserInfo endpoint, and turns a refusal into ErrRefused. The library's errors do not tell a
+// refusal from an outage.
 func (s *sharedReads) askUserInfo(r *http.Request) (*http.Response, error) {
 	response, err := s.next.RoundTrip(r)
 	if err == nil && response.StatusCode >= http.StatusBadRequest && !isOutage(response.StatusCode) {
@@ -73,7 +74,7 @@ func (s *sharedReads) askUserInfo(r *http.Request) (*http.Response, error) {
 	return response, err
 }
 
-// fetch goes on if its first caller hangs up, or anybody could make it fail for all.
+// fetch gets a shared response. It goes on if its first caller hangs up, since anybody could otherwise make it fail for all.
 func (s *sharedReads) fetch(r *http.Request, read *sharedRead) {
 	ctx, cancel := context.WithTimeout(r.Context(), Timeout/2)
 	defer cancel()

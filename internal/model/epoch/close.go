@@ -173,7 +173,8 @@ func (e *Epoch) isLastLeft(seat int, replies []Reply) bool {
 	return true
 }
 
-// isGivenUp reports whether an operator has given up a seat's station. Among the replies, one whose Run is 0 says so.
+// isGivenUp reports whether an operator has given up a seat's station, by forgetting or banning it. The coordinator says so with a reply in
+// that station's name, whose Run is 0.
 func (e *Epoch) isGivenUp(seat int, replies []Reply) bool {
 	return slices.ContainsFunc(replies, func(r Reply) bool { return r.ID == e.ID && r.From.Run == 0 && e.Seat(r.From.Station) == seat })
 }

@@ -60,7 +60,8 @@ func subjectOn(whole *gateway.Event, subject alert.Subject) alert.Subject {
 	return subject
 }
 
-// slowerThanUsual keeps a segment that has no usual speed, so that a new road is not left unwatched.
+// slowerThanUsual filters the slow segments for a rule that compares with usual speeds. It keeps a segment that has no usual speed, so that
+// a new road is not left unwatched.
 func (w *rule) slowerThanUsual(whole *gateway.Event, slow []travel.Slow) []travel.Slow {
 	if w.BelowShareOfUsual == nil {
 		return slow

@@ -72,7 +72,7 @@ type obsoleteRecords struct {
 type write struct {
 	control.DutyWrite
 	bytes   int
-	paused  bool // the process was, since the request was first sent
+	paused  bool // the process was paused since the request was first sent, so the reply may be old
 	shards  []*shard
 	safe    []mark // of each shard
 	removes []*rule
@@ -84,7 +84,7 @@ func (w *write) put(key string, value []byte) {
 	w.bytes += len(value) + recordOverhead
 }
 
-// saveWithin notes that a shard has changed, and returns its new version.
+// saveWithin notes that a shard has changed and is to be written within d, and returns its new version. Only the owner saves anything.
 func (s *shard) saveWithin(now node.Now, d time.Duration) int64 {
 	if s.rule.ruler.term != 0 {
 		s.version++
@@ -93,8 +93,9 @@ func (s *shard) saveWithin(now node.Now, d time.Duration) int64 {
 	return s.version
 }
 
-// saveSoon is saveWithin for a change that a new owner could make again from the answers.
-// The time counts from the window, or owners that each die young would put off one change until its window is no longer kept.
+// saveSoon is saveWithin for a change that a new owner could make again from the answers. Its deadline counts from the window that was
+// judged, and not from now. Otherwise a series of short-lived owners could each put off the same change, until its window is no longer
+// kept.
 func (s *shard) saveSoon(now node.Now) int64 {
 	seen := &s.rule.ruler.seen
 	behind := time.Duration(max(seen.millis-s.rule.through.After.Millis(), 0)) * time.Millisecond
@@ -118,7 +119,8 @@ func (c *committer) forgetConfirmation() {
 	}
 }
 
-// confirmed reports whether the leader has just said that the term goes on. If not, it is asked.
+// confirmed reports whether the leader has just said that this gateway's term goes on. If not, the next write asks. Posts wait for that, so
+// that a gateway which has lost the duty does not repeat an old notification after the new owner's later one.
 func (r *Ruler) confirmed(now node.Now) bool {
 	r.mustConfirm = now.Mono >= r.confirmedUntil
 	return !r.mustConfirm
@@ -206,7 +208,8 @@ func (r *Ruler) addCheckpoint(now node.Now, w *write) {
 	w.put(checkpointKey, encode(c))
 }
 
-// addProgress also removes the retired rules that owe nothing.
+// addProgress adds to a write the progress of the rules that have posted since it was saved. It also removes the retired rules that owe
+// nothing.
 func (r *Ruler) addProgress(w *write) {
 	for i := 0; i < len(r.rules) && w.bytes < bytesPerWrite/2; i++ {
 		r.nextProgress = (r.nextProgress + 1) % len(r.rules)

@@ -11,7 +11,8 @@ import (
 // One cause, such as a dead feed, takes the data of many queries. So the matches that lose theirs at about the same time share
 // one alert, which ends when the last has data again. A later loss has its own, so a road that never has data hides nothing.
 
-// sameOutageWithin is that time. Windows of different lengths and refreshes show one cause minutes apart.
+// sameOutageWithin is how far apart two losses may begin and still share an alert. Windows of different lengths and refreshes show one
+// cause minutes apart.
 const sameOutageWithin = 5 * time.Minute
 
 // outages are a rule's alerts for missing data. They are saved with its first shard.

@@ -75,7 +75,7 @@ type pager struct {
 	queued      int // entries in memory, at the last tick and since
 	meanTail    int // of the outboxes that had one then
 	pageCalls   int
-	storeAwayAt time.Duration // until when it is left alone
+	storeAwayAt time.Duration // until when the store is left alone, after a failure
 	storeAway   bool
 }
 
@@ -83,7 +83,8 @@ func (s *shard) pageName(term int64, number int) string {
 	return path.Join(s.rule.ruler.seen.cluster, pageFolder, fmt.Sprintf("%s-%d-%d-%d", s.rule.key, s.index, term, number))
 }
 
-// enqueue adds an entry, unless there is nobody to post it or to take it, and has the shard saved at once.
+// enqueue adds an event to the outbox, and has the shard saved at once. A gateway that is not the owner adds nothing, nor does a rule
+// without a webhook, but an entry is returned all the same.
 func (s *shard) enqueue(now node.Now, event alert.Event) *entry {
 	r := s.rule.ruler
 	if r.term == 0 {
@@ -151,7 +152,8 @@ func (s *shard) discard(now node.Now) {
 	}
 }
 
-// removeDeliveredPages leaves a page behind if the store is away. Nothing reads it again.
+// removeDeliveredPages deletes the delivered pages that the shard's committed record no longer names. If the store is away they stay
+// behind, which is harmless, since nothing reads them again.
 func (r *Ruler) removeDeliveredPages(s *shard) {
 	var names []string
 	for len(s.delivered) > 0 && s.delivered[0].version <= s.savedVersion {
@@ -175,7 +177,8 @@ func withStore(call func(context.Context) error) error {
 	return call(ctx)
 }
 
-// callStore reads or writes a page of a shard, unless the store is busy or has just failed.
+// callStore reads or writes a page of a shard in the background, and calls then if that succeeds. The caller must have checked
+// mayCallStore.
 func (r *Ruler) callStore(s *shard, call func(context.Context) error, then func(node.Now)) {
 	var err error
 	s.paging = true
@@ -297,8 +300,9 @@ func readSized(ctx context.Context, files store.Store, name string) ([]byte, err
 	return packed, files.ReadAt(ctx, name, packed, int64(len(size)))
 }
 
-// dropEpisodes shortens the tail by up to half. The first entry of each alert stays, since some owner may have posted it.
-// So does any entry whose episode is not whole within the tail.
+// dropEpisodes shortens the tail by up to half, by dropping both the raising and the resolution of whole episodes, and notes them as
+// missed. The first entry of each alert stays, since some owner may have posted it. So does any entry whose episode is not whole within the
+// tail.
 func (s *shard) dropEpisodes(now node.Now) {
 	raised, seen, dropped := map[alertName]*entry{}, map[alertName]bool{}, map[*entry]bool{}
 	for _, e := range s.tail {

@@ -45,7 +45,7 @@ type rule struct {
 	through    mark  // every window up to it has been judged
 	swept      int64 // the revision of the queries that the matches are known to agree with
 	retiredMS  int64 // when it was deleted or replaced, or 0
-	removing   bool  // its records are
+	removing   bool  // a write that removes its records is in flight
 }
 
 // A shard is the part of a rule that is saved in one record.
@@ -66,7 +66,7 @@ type match struct {
 	stirredMS     int64 // the end of the last window before or after which it had an episode
 	outage        *outage
 	gone          bool // the query has left
-	table         int  // of a segment: the last of its network's that had it
+	table         int  // of a segment: the number, as in watchedNetwork.tables, of the last table that had it
 }
 
 // A mark is a gateway.Position: the windows that end by After, of the queries up to Key.
@@ -82,7 +82,8 @@ func compareMarks(a, b mark) int {
 func earliest(marks ...mark) mark { return slices.MinFunc(marks, compareMarks) }
 func latest(marks ...mark) mark   { return slices.MaxFunc(marks, compareMarks) }
 
-// of returns the time up to which a query's windows are within the mark.
+// of returns the time, in Unix milliseconds, up to which the mark covers a query's windows. It is 0 for a query that is newer than the
+// mark.
 func (m mark) of(q *gateway.Query) int64 {
 	if m.Key != 0 && q.Key > m.Key {
 		return 0

@@ -8,6 +8,14 @@
 //
 // A Ruler is a state machine without sockets or clocks, like the gateway that it reads from. It has a lock of its own,
 // so that a large rule delays no subscriber.
+//
+// The package uses these words:
+//
+//   - A match is a query or a segment that a rule watches, with its alert.State.
+//   - A shard is the part of a rule's matches that is saved in one record. It has nothing to do with a city's shards.
+//   - A shard's outbox has the notifications that the webhook has yet to take. Its older entries may be spilled to files, called pages.
+//   - A mark is a position in the gateway's answers. It has nothing to do with an epoch's mark.
+//   - A rule is retired once it is deleted or replaced, and stays until it owes no more notifications.
 package ruler
 
 import (
@@ -196,7 +204,8 @@ func (r *Ruler) Advance(now node.Now) time.Duration {
 	return wake - now.Mono
 }
 
-// noteTime finds pauses. The wall clock shows one of the whole machine, in which the monotonic clock may stand still.
+// noteTime detects that the process has been paused, after which this gateway may no longer be the owner. It goes by the wall clock too,
+// since the monotonic clock may stand still while the whole machine is suspended.
 func (r *Ruler) noteTime(now node.Now) {
 	slept := now.Mono - r.lastRun.Mono
 	if max(slept, time.Duration(now.Wall-r.lastRun.Wall)*time.Millisecond) > pausedAfter {
@@ -208,6 +217,7 @@ func (r *Ruler) noteTime(now node.Now) {
 	r.lastRun = now
 }
 
+// holdsGaps reports whether the owner should leave its answers unread for now, because it has lost the mergers (see holdGapsFor).
 func (r *Ruler) holdsGaps(now node.Now) bool {
 	if r.seen.isolated {
 		if now.Mono >= r.replayUntil {

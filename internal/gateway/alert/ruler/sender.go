@@ -12,8 +12,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A rule has one post in flight, and makes the next only once the receiver's taking of that one is committed. A list has one
-// notification of an alert at most. So after any fault only an alert's newest notification is repeated, and none is overtaken.
+// A rule has one post in flight, and makes the next only once the success of that one is committed. A post has at most one notification of
+// each alert. So after any fault only an alert's newest notification is repeated, and none is overtaken.
 
 const (
 	maxList      = 1000
@@ -24,7 +24,7 @@ const (
 
 	// Alertmanager ends an alert at its endsAt. So each that fires is posted again every repeatEvery, with an end of lastsFor later.
 	repeatEvery, lastsFor = time.Minute, 4 * time.Minute
-	// Other gateways do so once they have seen no checkpoint for ownerlessAfter.
+	// The other gateways repeat the firing alerts too, once they have seen no checkpoint for ownerlessAfter.
 	ownerlessAfter = 90 * time.Second
 	// catchUpTime is how long a gateway needs after a pause to judge the windows that it has missed.
 	catchUpTime = 10 * time.Second
@@ -51,7 +51,7 @@ type sending struct {
 	nextRepeat time.Duration
 	repeats    []*match // whose speed alerts have yet to be repeated
 	warns      bool     // of all rules with its webhook, it is the one to say that no coordinator leads
-	noLeader   bool     // and it has yet to
+	noLeader   bool     // that notice is yet to be posted
 }
 
 // An alertName tells the alerts of one rule apart. Each has one episode after another.
@@ -106,6 +106,8 @@ func (r *Ruler) send(now node.Now, w *rule) (wake time.Duration) {
 	return never
 }
 
+// mayDeliver reports whether a rule owes notifications that this gateway may post now: it is the owner, the last post's progress is
+// committed, and no earlier rule with the same id and webhook has yet to finish.
 func (r *Ruler) mayDeliver(now node.Now, w *rule) bool {
 	waitsFor := func(old *rule) bool {
 		return old.CreatedMS < w.CreatedMS && old.Webhook == w.Webhook && old.owes() && r.seen.millis-old.retiredMS < predecessorWait.Milliseconds()

@@ -15,7 +15,7 @@ import (
 
 const (
 	usualAhead = 5 * time.Minute
-	// usualWait is well within the time for which answers are kept.
+	// usualWait is how long windows wait for an hour's speeds, which is well within the time for which answers are kept.
 	usualWait, usualRetry = time.Minute, 30 * time.Second
 )
 
@@ -85,7 +85,7 @@ func (w *rule) usualOf(e *gateway.Event) map[string]float64 {
 	return nil
 }
 
-// usualAt is 0 for a place that has too little history.
+// usualAt returns a place's usual speed for an event's window, or 0 if the place has too little history.
 func (w *rule) usualAt(e *gateway.Event, p gateway.Place) float64 {
 	return w.usualOf(e)[new(alert.Subject{Query: p.Query.ID, Segment: p.SegmentID()}).Key()]
 }
