@@ -37,7 +37,8 @@ func (h *auditHandlers) pieces(ctx context.Context, start control.AuditStart) it
 	}
 }
 
-// readStored reports whether its caller wants more.
+// readStored yields the audit entries between start and through from the store of history. What cannot be read there is yielded as
+// errAuditLeftOut. It returns false if yield asked to stop.
 func (h *auditHandlers) readStored(ctx context.Context, start control.AuditStart, through int64, yield func([]api.AuditEntry, error) bool) bool {
 	files, err := h.files()
 	if err != nil {

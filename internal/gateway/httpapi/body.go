@@ -50,7 +50,8 @@ func bodyBytes(r *http.Request, p *access.Principal) int {
 	return int(r.ContentLength)
 }
 
-// reserveBody comes before a body is read. What is decoded from it can be a hundred times as large, so that is measured and added in its turn.
+// reserveBody reserves memory for the text of a request's body, before it is read. The values decoded from it can be a hundred times as
+// large, so they are measured and reserved later, when the request has its turn to decode.
 func reserveBody(r *http.Request, p *access.Principal) error {
 	const copies = 2 // the text, and what the handler makes of it
 	return reserve(r.Context(), copies*bodyBytes(r, p))
@@ -113,7 +114,8 @@ func endTurn(ctx context.Context) {
 	}
 }
 
-// endTurnBeforeReply is for a body that is refused, and so reaches no handler. Its sender may never read the refusal.
+// endTurnBeforeReply gives up a request's turn to decode before the reply is written. A body that is refused reaches no handler that would
+// do so, and its sender may never read the refusal.
 func endTurnBeforeReply(ctx huma.Context, _ string, reply any) (any, error) {
 	endTurn(ctx.Context())
 	return reply, nil

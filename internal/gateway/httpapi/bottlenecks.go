@@ -87,7 +87,7 @@ func (h *bottleneckHandlers) list(ctx context.Context, in *bottleneckRequest) (*
 	return &reply[api.Bottlenecks]{list}, reserve(ctx, bytes)
 }
 
-// shareOf rounds down, so that it is 1 only if nothing lacks.
+// shareOf returns part/whole to four decimals. It rounds down, so that the result is 1 only if nothing is missing.
 func shareOf(part, whole int) float64 {
 	if whole == 0 {
 		return 1

@@ -45,7 +45,8 @@ func (h *queryHandlers) editQueries(ctx context.Context, in *struct{ Body api.Ed
 	return &reply[api.Edited]{api.Edited{Refused: refused, Absent: absent}}, err
 }
 
-// checkDistinct keeps an edit harmless to repeat: one that deleted and registered an id would end its own query.
+// checkDistinct refuses an edit that names an id twice. That keeps edits harmless to repeat: the repeat of one that both deleted and
+// registered an id would delete the query that it had just made.
 func checkDistinct(e *api.Edit) error {
 	seen := make(map[string]bool, len(e.Delete)+len(e.Put))
 	for i, id := range e.Delete {

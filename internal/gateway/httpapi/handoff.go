@@ -30,7 +30,8 @@ type handoff struct {
 	more    bool // and woken again since
 }
 
-// onWake is called with the node's lock held.
+// onWake signals the feed's goroutine that there is something to send. While the gateway is receiving a message, it only adds the feed to
+// the list of those woken. The node's lock must be held.
 func (f *feed) onWake() {
 	if b := f.backend; b.receiving {
 		b.woken = append(b.woken, f)

@@ -88,7 +88,8 @@ type turn struct {
 	brief  bool
 }
 
-// takeTurn waits for a turn at the store, which may be the brief one unless that is nil. A token has one at a time, since its requests may take minutes.
+// takeTurn waits for a turn to use the store of history. If brief is not nil, the request may take that short turn when the full ones are
+// in use. A token has one turn at a time, since its requests may take minutes.
 func (h *historyHandlers) takeTurn(ctx context.Context, brief chan struct{}) (turn, error) {
 	const longestWait = 30 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, longestWait)

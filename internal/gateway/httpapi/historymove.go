@@ -22,6 +22,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
+// This file serves the step of "gridline restore" in which a new cluster continues the history of an earlier one.
+
 func (h *queryHandlers) continueHistory(ctx context.Context, in *struct{ Body api.Continuation }) (*reply[api.Continued], error) {
 	r := &in.Body
 	if slices.ContainsFunc(r.Masks, func(m api.Mask) bool { return m.ToMS <= m.FromMS }) {

@@ -27,7 +27,7 @@ func (b *backend) networkQuery(id string) (q *gateway.Query, version view.Networ
 	return q, version, err
 }
 
-// toImportTo is standing, but it also finds a network query that is named alone.
+// toImportTo returns the queries that an import of history names. A query on a road network is accepted only if it is the only one.
 func (h *historyHandlers) toImportTo(ctx context.Context, ids []string) ([]gateway.Query, error) {
 	if q, _, err := h.backend.networkQuery(ids[0]); err == nil && q != nil && len(ids) == 1 {
 		return []gateway.Query{*q}, nil

@@ -108,12 +108,13 @@ func checkCondition(r *api.Rule) error {
 	return nil
 }
 
-// suits reports whether a query's answers have what a rule is on, and a reading of each vehicle.
+// suits reports whether an alert rule can watch a query: the answers must have the figure that the rule is on, and the window must be long
+// enough to hold a reading of each vehicle.
 func suits(q *gateway.Query, r *api.Rule) bool {
 	return r.ReportS <= q.Window && alert.Answered(r, gateway.Place{Query: q})
 }
 
-// checkAnswered checks that, if the query is there.
+// checkAnswered refuses a rule that does not suit its query, with the reason. A nil query passes.
 func checkAnswered(r *api.Rule, q *gateway.Query) error {
 	switch {
 	case q == nil || suits(q, r):

@@ -68,7 +68,8 @@ func reserve(ctx context.Context, bytes int) error {
 	}
 }
 
-// reserveStream is reserve for a request that may never end. The root may have any number, and they must not use up its share.
+// reserveStream is like reserve, for a request that may never end. The root token's streams are not counted: it may have any number, and
+// they must not use up the memory of its other requests.
 func reserveStream(ctx context.Context, bytes int) error {
 	if r, counted := ctx.Value(reservationKey{}).(*reservation); counted && !r.ofRoot() {
 		return r.add(bytes)
@@ -111,7 +112,9 @@ func (r *reservation) add(more int) error {
 	return nil
 }
 
-// mayOverdraw needs the pool's lock. A request that needs the whole share would otherwise be refused for as long as any job holds a little.
+// mayOverdraw reports whether a request may take the pool beyond its share. Only one request at a time may, and only one of the root token
+// that already holds memory or has waited long. Otherwise a request that needs the whole share would be refused for as long as any job
+// holds a little. The pool's lock must be held.
 func (r *reservation) mayOverdraw() bool {
 	pool := r.pool
 	starved := r.waited >= rootWait*3/4 && pool.byToken[r.principal] < pool.share()

@@ -53,7 +53,8 @@ func (b *backend) catalogue() (catalogue, error) {
 	return inspect(b, func(now node.Now) catalogue { return catalogue{b.Listing(), b.Networks(), b.Millis(now)} })
 }
 
-// networkOf returns nil unless a query is on a network whose map is loaded. Until then the query is one place, which has no answer or a gap.
+// networkOf returns the road network of a listed query, or nil if it is on none or the map is not loaded yet. Until the map is loaded the
+// query counts as one place, which has no answer or a gap.
 func (c *catalogue) networkOf(row *gateway.Listed) *gateway.Network {
 	if !row.OnNetwork {
 		return nil

@@ -122,7 +122,8 @@ func (h *queryHandlers) putQuery(ctx context.Context, in *struct {
 	return &putReply[api.Registered]{putStatus(fresh), r}, err
 }
 
-// fillOwner is for a query that was there already, and that another token may have made.
+// fillOwner copies into q the owner, MinCount and AsAsked of the stored query. It is needed when the query existed already, since another
+// token may have made it.
 func (h *queryHandlers) fillOwner(q *view.Query) {
 	h.backend.host.Do(func(node.Now) {
 		if stored := h.backend.Query(q.ID); stored != nil && stored.Key == q.Key {

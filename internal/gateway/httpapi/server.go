@@ -8,6 +8,13 @@
 // it. A client therefore reads its own writes, whichever gateways it uses.
 //
 // The types of requests and replies are those of package api. The OpenAPI document is generated from them.
+//
+// Words that this package uses:
+//   - A place is a query, or one segment of a query that is on a road network.
+//   - The root is the root token, which is exempt from most limits.
+//   - A turn is the right to do something that only a few requests may do at once: to decode a large body, or to use the store of history.
+//   - A reservation is the memory that a request has declared that it needs. Together, requests may reserve only a share of the gateway's
+//     memory.
 package httpapi
 
 import (
