@@ -703,6 +703,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The test of privacy looked for a vehicle after it had rightly left the logs](privacy-test-searched-too-late.md)
 - [The test of a release downloaded a package as it ran](release-test-needed-a-network.md)
 - [The test that kills a whole cluster lost its ports to another test](restart-test-lost-its-ports.md)
+- [The simulation demanded full health of a cluster with two stations left](the-simulation-demanded-health-of-two-stations.md)
 - [A test of routing depended on the order of two dials](a-routing-test-depended-on-the-order-of-dials.md)
 - [A mock webhook got another test's request](a-mock-webhook-got-another-tests-request.md)
 - [The simulated operator looked for advice only once, during a vote](simulated-operator-looked-once.md)

@@ -84,12 +84,24 @@ func (c *cluster) awaitTakeovers() {
 			}
 			m := c.machine(e.Members[i].Station.Name())
 			c.announce("%s is started empty, since group %d has no member left", m.Name, id)
-			m.disk.Wipe()
-			m.lost, m.lostRuns, m.cluster = false, m.self.Run, ""
-			c.start(m)
+			c.startLostStationEmpty(m)
 		}
 	}
 	if !c.await(takeoverLimit-4*s, func() bool { return len(c.lostGroups()) == 0 }) {
 		c.violation("groups %v have no writer", c.lostGroups())
 	}
+	// A run with several rounds of faults can leave fewer stations than a group has seats. No node can then restore three copies.
+	for _, m := range c.lostMachines() {
+		left := slices.DeleteFunc(c.all(view.Station), func(m *machine) bool { return m.lost })
+		if m.self.Role == view.Station && len(left) < city.GroupSize {
+			c.announce("%s is started empty, since only %d stations are left", m.Name, len(left))
+			c.startLostStationEmpty(m)
+		}
+	}
+}
+
+func (c *cluster) startLostStationEmpty(m *machine) {
+	m.disk.Wipe()
+	m.lost, m.lostRuns, m.cluster = false, m.self.Run, ""
+	c.start(m)
 }
