@@ -178,3 +178,20 @@ About 1,900 of the product's comments were rewritten, and 72 structs got their f
 The score guided the work, so it flatters the result. Only another reading by a stranger can say whether the aim of two files in 15 is met.
 The writer's own draw of 15, part of the way through, still found comments worth rewriting in 13. Most were not pronouns, but words that another file of the package defines, such as a log's *mark* or history's *term*.
 So CONTRIBUTING.md defines ten more, and the packages with the most such words explain them at the top. One comment had become false: a router does keep something on disk.
+
+### Two readings by a stranger
+
+A model that had seen only the README, the tour, the glossary and each package's overview read 15 product files, drawn at random, and was told not to be generous. The aim was to need guessing at two.
+
+| after | files that needed guessing |
+|---|--:|
+| 0.9.0, by another reader | 7 |
+| the pass above | 10 |
+| a second pass, with a new draw and a new reader | 7 |
+
+**The aim is missed.** We had guessed that pronouns were the trouble. The first reader stumbled more over words that nothing near defines, and over comments that give a special case without the contract.
+So the second pass read whole packages: the stations, coordinators, mergers, sketches, history, model, platform, gateways and old data. It gave about 50 packages a list of their words, and rewrote the comments of over 600 files, contract first.
+Its reasons were inferred from the code, and nobody has checked them.
+
+The second reader still met everyday nouns that are terms (*lot*, *note*, *piece*, *reach*), one word with several meanings, and constants or offsets without a reason. Three of its seven files were in packages that the pass had not reached.
+Comments cannot mend the first two kinds: that takes new names, and shorter functions. The seven files' comments were mended afterwards, which says nothing of the next draw.
