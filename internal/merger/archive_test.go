@@ -271,8 +271,10 @@ func TestAFileThatWasLostDuringALongStopIsWrittenAgain(t *testing.T) {
 
 func TestTheArchiveMarksWhatIsSavedAfterAGiveUpEvenIfTheMergerHearsOfItLate(t *testing.T) {
 	t.Parallel()
-	const home, oldest, unused = 4, origin + 8, origin + 9
-	for _, unheardFor := range []int{0, 60} {
+	const home = 4
+	for _, test := range []struct{ unheardFor, unused int }{{0, 9}, {60, 9}, {60, 6}} { // At the end of a piece, and inside it.
+		unheardFor, unused := test.unheardFor, origin+reading.Second(test.unused)
+		oldest := unused - 1
 		w := newArchiveHarness(t, options{late: 4})
 		w.doubts[groupSecond{home, unused}] = true
 		if unheardFor > 0 {
@@ -283,7 +285,7 @@ func TestTheArchiveMarksWhatIsSavedAfterAGiveUpEvenIfTheMergerHearsOfItLate(t *t
 			g.Epochs = []epoch.Epoch{lost, {ID: epoch.ID{Group: home, Number: 1}, First: lost.End}}
 		})
 		w.run(100)
-		w.wantArchived(50, 9)
+		w.wantArchived(50, unused-origin)
 
 		a := archive.Archive{Store: w.files, Cluster: w.view.Cluster.ID, City: w.view.City, Log: slog.New(slog.DiscardHandler)}
 		l, err := a.List(t.Context())

@@ -515,6 +515,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Late answers
 
+- [A whole piece of the archive waited for seconds that could not bear on it](a-whole-piece-waited-for-earlier-doubt.md)
 - [Windows over an outage wait for a shard's move](an-outage-during-a-move-waits-for-the-move.md)
 - [A writer that returned packed its first frame by old orders](a-returning-writer-packed-by-old-orders.md)
 - [A closed epoch still awaited a member](a-closed-epoch-still-awaited-a-member.md)

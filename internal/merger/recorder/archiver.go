@@ -62,9 +62,10 @@ type piece struct {
 	past.Extent
 	busy   bool // it is being read or written
 	again  bool // it was written before, and the store has lost or damaged it
-	whole  bool // some attempt to read it has got every frame
 	readAt time.Duration
 	block  *past.Block // its readings, once they are ready to be written
+
+	unreadTo reading.Second // each of its seconds from this one on has been read whole by some attempt; 0 if all have
 
 	// The following are set once an attempt to read the piece has lacked frames.
 	tries   int
@@ -137,7 +138,7 @@ func (a *Archiver) Tick(now node.Now, newest reading.Second) {
 	for to := a.listedTo/a.length*a.length + a.length; to <= newest+1 && len(a.pieces) < maxPieces; to += a.length {
 		for _, home := range a.Homes {
 			if to > a.View.Cluster.Archived(home) {
-				a.pieces = append(a.pieces, &piece{Extent: past.Extent{Home: home, From: a.listedTo, To: to}})
+				a.pieces = append(a.pieces, &piece{Extent: past.Extent{Home: home, From: a.listedTo, To: to}, unreadTo: to})
 			}
 		}
 		a.listedTo = to
@@ -234,7 +235,7 @@ func (a *Archiver) read(now node.Now, p *piece) {
 	earlier := a.unreadBefore(p)
 	a.Source.Read(now, source.Request{Extent: p.Extent, Priority: fetch.Bulk, Patience: readPatience}, func(now node.Now, r source.Result) {
 		p.busy, p.unheard, p.mayCome = false, r.Unheard, r.MayCome
-		p.whole = p.whole || r.Complete()
+		p.unreadTo = min(p.unreadTo, endOfGaps(r.Block))
 		p.lostAt = cmp.Or(p.lostAt, a.newest)
 		if r.Complete() || len(r.Unheard) > 0 || r.MayCome {
 			p.lostAt = 0
@@ -258,6 +259,16 @@ func (a *Archiver) read(now node.Now, p *piece) {
 	})
 }
 
+// endOfGaps returns the second of arrival from which on a block lacks nothing, or 0 if it is complete.
+func endOfGaps(b *past.Block) (end reading.Second) {
+	for _, n := range b.Notes {
+		if n.Kind == past.Missing {
+			end = max(end, n.To)
+		}
+	}
+	return end
+}
+
 func (a *Archiver) retry(p *piece) {
 	p.tries++
 	p.retryAt = a.newest + min(reading.Second(1)<<min(p.tries, 10), longestRetry)
@@ -267,7 +278,7 @@ func (a *Archiver) retry(p *piece) {
 // may have been given up without this merger's view showing it; see mayLackMarks.
 func (a *Archiver) unreadBefore(p *piece) (earlier []*piece) {
 	for _, other := range a.pieces {
-		if other.Home == p.Home && other.To <= p.From && !other.whole && !other.again && other.block == nil {
+		if other.Home == p.Home && other.To <= p.From && other.unreadTo != 0 && !other.again && other.block == nil {
 			earlier = append(earlier, other)
 		}
 	}
@@ -279,13 +290,11 @@ func (a *Archiver) unreadBefore(p *piece) (earlier []*piece) {
 // When seconds are given up, a reading that was saved in them can be resent and saved a second time, and the archive flags the cells
 // that may hold such a copy. A merger that is cut off from the coordinators does not know of the give-up, and sets no flag. But such a
 // merger also cannot read the unused second that lies between the reading's own second and its copy's arrival. So the block is suspect
-// if it has unflagged readings from before the end of an earlier piece that has never been read whole.
+// if it has unflagged readings that are no newer than a second of an earlier piece that has never been read whole.
 func mayLackMarks(b *past.Block, earlier []*piece) bool {
 	var end reading.Second
 	for _, p := range earlier {
-		if !p.whole {
-			end = max(end, p.To)
-		}
+		end = max(end, p.unreadTo)
 	}
 	hour := past.HourOf(b.From)
 	return end != 0 && slices.ContainsFunc(b.Cells, func(c past.Cell) bool {
