@@ -721,3 +721,4 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The HTTP tests' stand-in leader recorded no deletion](a-stand-in-leader-recorded-no-deletion.md)
 - [The check of coverage took a hand-over for finished](the-check-of-coverage-raced-a-hand-over.md)
 - [The simulation asked a deleted query for additions that were due after its deletion](the-simulation-asked-a-deleted-query-for-later-additions.md)
+- [The simulation took a window for fault-free that still waited when a fault began](the-simulation-took-a-waiting-window-for-fault-free.md)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -29,7 +30,13 @@ func (c *cluster) checkObserved(q *query, a *api.Answer) string {
 	if a.Observed < 1 {
 		c.tally["answers not fully observed"]++
 		if faultFree && a.Refused <= a.Count {
-			return "though nothing kept a reading from being saved"
+			shed := c.shedWhileWaiting(q, a)
+			if shed == 0 {
+				return "though nothing kept a reading from being saved"
+			}
+			if a.Observed < float64(a.Count)/float64(a.Count+shed)-1e-6 {
+				return fmt.Sprintf("though it counts %d readings, and only %d were shed", a.Count, shed)
+			}
 		}
 	}
 	if a.SilentStations > 0 {
@@ -64,6 +71,35 @@ func (c *cluster) checkObserved(q *query, a *api.Answer) string {
 		return fmt.Sprintf("though groups %v, with %.3f of its area, could save nothing for %.3f of it", c.offline, offline, during)
 	}
 	return ""
+}
+
+// A shedReading is a reading that a sender was told is shed, at a time when a fault was allowed to cost readings.
+type shedReading struct {
+	cellSecond
+	toldMS int64
+}
+
+func (c *cluster) noteShed(r reading.Reading) {
+	now := c.Millis()
+	if !slices.ContainsFunc(c.faultFree, func(s millisRange) bool { return s.from <= now && now < s.until }) {
+		cell, _, _ := c.city.Grid.Locate(r.Position)
+		c.shed = append(c.shed, shedReading{cellSecond{cell, r.Second()}, now})
+	}
+}
+
+// shedWhileWaiting returns how often a fault had readings of an answer's window and cells shed before its cut-off.
+// A query with a later grace still takes readings when its window is over, and so when the next fault may have begun.
+func (c *cluster) shedWhileWaiting(q *query, a *api.Answer) (times uint64) {
+	if q.row.Delay == 0 {
+		return 0
+	}
+	near := c.footprintOf(q).near
+	for _, r := range c.shed {
+		if start := r.second.Millis(); a.StartMS <= start && start < a.EndMS && r.toldMS <= a.CutoffMS && slices.Contains(near, r.cell) {
+			times++
+		}
+	}
+	return times
 }
 
 // expectFullyObserved requires every window from now on to be fully observed, until the returned function is called.

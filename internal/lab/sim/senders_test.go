@@ -22,6 +22,7 @@ type senders struct {
 	noAttributes   bool // readings have no headings, classes or tags
 	noTags         bool
 	onSaved        func()
+	shed           []shedReading
 	lateSenders
 }
 
@@ -135,6 +136,9 @@ func (c *cluster) takeAcks(from *machine, batch []reading.Reading, statuses []re
 		c.noteAck(from, r, v)
 		v = v.Plain()
 		c.tally["acks: "+v.String()]++
+		if v == reading.Shed {
+			c.noteShed(r)
+		}
 		if v == reading.Unknown || v == reading.Shed || v == reading.Early || v == reading.Expired && c.hasWrongClock(from) {
 			rest = append(rest, r)
 		}
