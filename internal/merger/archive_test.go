@@ -272,7 +272,7 @@ func TestAFileThatWasLostDuringALongStopIsWrittenAgain(t *testing.T) {
 func TestTheArchiveMarksWhatIsSavedAfterAGiveUpEvenIfTheMergerHearsOfItLate(t *testing.T) {
 	t.Parallel()
 	const home = 4
-	for _, test := range []struct{ unheardFor, unused int }{{0, 9}, {60, 9}, {60, 6}} { // At the end of a piece, and inside it.
+	for _, test := range []struct{ unheardFor, unused int }{{0, 9}, {60, 9}, {60, 8}} { // At the end of a piece, and inside it.
 		unheardFor, unused := test.unheardFor, origin+reading.Second(test.unused)
 		oldest := unused - 1
 		w := newArchiveHarness(t, options{late: 4})
