@@ -59,6 +59,8 @@ and, in another terminal:
     gridline query add-streets
     gridline load               # made-up vehicles, until you have a feed of your own`
 
+// lateS returns the city's late_s. --graces is how 0.9.0 asked for late readings, and stays as a hidden flag so that commands written for
+// it still work. A grace counts from a second's end, and late_s from the end of the city's own grace, which is therefore subtracted.
 func (c *initCommand) lateS() int {
 	switch {
 	case c.Late != nil:
@@ -100,6 +102,8 @@ func (c *initCommand) Run(ctx context.Context) error {
 	if file.Stations, err = c.stations(roads, told.RoadKM); err != nil {
 		return err
 	}
+	// A shard is the cells nearest to one point in the file's list of stations. So a data centre's file lists such points too, and Shards says
+	// that they only divide the map. Without the list the shards would get equal areas, however little road some had.
 	if c.Shards != 0 {
 		file.Shards = len(file.Stations)
 	}
@@ -146,6 +150,8 @@ func (c *initCommand) readExtract(ctx context.Context) (api.Streets, error) {
 	return roads.Streets, nil
 }
 
+// stations returns the city file's list of stations. With --shards its entries are the centres of the shards, and no machines. They are
+// placed as stations are, so that each shard has the same length of road.
 func (c *initCommand) stations(roads api.Streets, roadKM float64) ([]city.Station, error) {
 	const most = 100_000
 	switch {

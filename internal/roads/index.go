@@ -9,6 +9,10 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 )
 
+// This file is the spatial index that spares matching from scoring every piece: a sparse uniform grid, whose lists lie one after another in
+// a single slice. A list may have pieces that prove to be out of reach, but must never lack one that is within reach, or matches would
+// depend on the index and not on the rule alone.
+
 const (
 	squareBits = 13 // a square is 91 m high
 	tileBits   = 3  // a tile is 8 by 8 squares, so that a cell of a city's grid lies in at most 2 by 2 tiles
@@ -33,7 +37,7 @@ type tileKey int64
 
 func keyOf(tileColumn, tileRow int32) tileKey { return tileKey(tileRow)<<32 + tileKey(tileColumn) }
 
-// columnBitsFor suits a map whose widest unit of longitude has the given scale.
+// columnBitsFor returns the base-2 logarithm of a square's width in units of longitude. scale is the greatest lonScale on the map.
 func columnBitsFor(scale int64) uint8 { return squareBits + uint8(bits.Len64(uint64(one/scale))-1) }
 
 func (x *index) squareOf(p grid.Point) (column, row int32) {
@@ -45,6 +49,7 @@ func (x *index) tileKeyOf(p grid.Point) tileKey {
 	return keyOf(column>>tileBits, row>>tileBits)
 }
 
+// inTile returns the number of a square among the squares of its tile.
 func inTile(column, row int32) uint32 {
 	return uint32(row&(tileSide-1)<<tileBits | column&(tileSide-1))
 }
@@ -82,7 +87,8 @@ func (x *index) addTiles(blocks []block) error {
 	return nil
 }
 
-// fill lists each piece in those squares of its block that it can reach.
+// fill builds the lists, by a counting sort: it lists each piece in those squares of its block that it can reach. blocks[i] is the block
+// around pieces[i].
 func (x *index) fill(pieces []piece, blocks []block, r *rule) error {
 	if err := x.addTiles(blocks); err != nil {
 		return err

@@ -18,7 +18,8 @@ type junctions struct {
 	along  []float32 // metres from the start of that line
 }
 
-// newJunctions takes about a quarter of a second for a million segments.
+// newJunctions links the vertices that lie at one point, by sorting all vertices by position. It takes about a quarter of a second for a
+// million segments.
 func newJunctions(f *mapFile) *junctions {
 	type placed struct {
 		point  uint64

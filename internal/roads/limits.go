@@ -39,7 +39,7 @@ type extent struct {
 	widestScale int64 // of longitude, at any piece
 }
 
-// measure refuses what can be seen to be wrong in one pass over the streets.
+// measure checks the streets and options against the limits that need no index, and returns the map's extent.
 func measure(features []api.Street, o Options) (extent, error) {
 	if !(o.AccuracyM >= MinAccuracyM && o.AccuracyM <= MaxAccuracyM) {
 		return extent{}, fmt.Errorf("accuracy_m is %v, but must be from %d to %d metres", o.AccuracyM, MinAccuracyM, MaxAccuracyM)
@@ -62,6 +62,7 @@ func measure(features []api.Street, o Options) (extent, error) {
 	return e, nil
 }
 
+// add checks one street, and adds it to the extent. Its errors are worded to follow the street's name.
 func (e *extent) add(s *api.Street) error {
 	if len(s.ID) > MaxIDBytes {
 		return fmt.Errorf("has an id of %d bytes, and at most %d are allowed", len(s.ID), MaxIDBytes)

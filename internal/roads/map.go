@@ -57,8 +57,9 @@ func (m *Map) Options() Options { return m.file.Options }
 // Matcher makes the network, which takes about 5 s for a million segments.
 func (m *Map) Matcher() (*Network, error) { return New(m.Streets(), m.file.Options) }
 
-// MatcherOf makes the network of the streets whose forward segments pass a test. It also returns the map's number for each segment of the new
-// network. A match depends only on the streets within reach, so a reading near no other street gets the same match as from Matcher.
+// MatcherOf makes the network of the streets whose forward segments pass a test, or returns nil if none does. It also returns the map's
+// number for each segment of the new network. A match depends only on the streets within reach, so a reading that is near none of the
+// streets left out gets the same match as from Matcher.
 func (m *Map) MatcherOf(test func(Segment) bool) (_ *Network, segments []Segment, _ error) {
 	var some []api.Street
 	for s := range Segment(m.Segments()) {
@@ -99,7 +100,7 @@ func (m *Map) StreetCount() int { return len(m.file.Kinds) }
 // StreetAt returns the ith element of Streets.
 func (m *Map) StreetAt(i int) api.Street { return m.street(i, nil) }
 
-// street appends the street's line to some points.
+// street returns street i. Its vertices are appended to line, which must be empty, so that a caller can supply the memory.
 func (m *Map) street(i int, line []streets.Point) api.Street {
 	f := &m.file
 	for v := f.Lines[i]; v < f.Lines[i+1]; v++ {
@@ -156,6 +157,8 @@ func (m *Map) Limit(s Segment, classes reading.Classes) reading.Speed {
 		general = f.LimitBack[street]
 	}
 	truck, bus := f.LimitTruck[street], f.LimitBus[street]
+	// Trucks and buses may have limits of their own, which apply only if the classes include no other vehicles. For both together the higher
+	// limit applies. If a limit that is needed is not posted, the general one applies.
 	switch classes {
 	case onlyTrucks:
 		bus = truck

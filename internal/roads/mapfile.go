@@ -113,7 +113,8 @@ func NewMap(features []api.Street, o Options) (*Map, *Network, error) {
 	return m, n, nil
 }
 
-// numberNamesakes tells apart the segments that have the same name, such as the segments of a motorway between two junctions.
+// numberNamesakes fills Nth and Alike, which tell apart the segments that have the same name, such as the segments of a motorway between
+// two junctions. They are numbered by how far their middles lie in their compass direction.
 func (m *Map) numberNamesakes() {
 	type named struct {
 		name    [4]uint32
@@ -147,7 +148,7 @@ func (m *Map) numberNamesakes() {
 	}
 }
 
-// speedOf is for a limit that has been checked.
+// speedOf converts a speed limit that measure has already found to be valid.
 func speedOf(mps float64) reading.Speed {
 	speed, _ := reading.SpeedOf(mps)
 	return speed

@@ -22,7 +22,8 @@ type Options struct {
 	Credit    string  // whom a map of the streets must credit
 }
 
-// A Network is immutable, safe for concurrent use, and shares no memory with the streets that it was made from.
+// A Network matches readings to the segments of one version of a map. It is immutable, safe for concurrent use, and shares no memory with
+// the streets that it was made from.
 type Network struct {
 	rule
 	index
@@ -58,7 +59,8 @@ func VersionOf(features []api.Street, o Options) (string, error) {
 	return digest(sortedByID(features), o), nil
 }
 
-// sortedByID sorts copies of the ids that lie together in memory, since most of the time would otherwise go to cache misses.
+// sortedByID returns the streets in order of id, which is the order in which segments are numbered. It sorts copies of the ids that lie
+// together in memory, since most of the time would otherwise go to cache misses.
 func sortedByID(features []api.Street) []*api.Street {
 	type entry struct{ start, end, place int32 }
 	var text []byte
@@ -89,7 +91,8 @@ func (n *Network) ReachM() float64 {
 	return float64(n.radius()) * grid.MetresPerDegree / grid.UnitsPerDegree
 }
 
-// addPieces cuts the streets, with neighbours close together in memory. It returns the squares around each piece.
+// addPieces cuts the streets into n.pieces, ordered so that neighbouring streets lie close together in memory. It returns, for each piece,
+// the block of squares around it.
 func (n *Network) addPieces(byID []*api.Street, count int, leftHand bool) ([]block, error) {
 	type placed struct {
 		tile   tileKey
@@ -136,7 +139,9 @@ func limitsOf(s *api.Street) (limits [2]reading.Speed, ways int) {
 	return limits, 2
 }
 
-// digest takes numbers as the rule rounds them, and puts its length before each list.
+// digest returns the version: a hash of the rule's name, the options and the streets. It hashes numbers as the rule rounds them, so a
+// difference that rounding removes makes no new version. Each text and list follows its length, so two different maps never give the same
+// bytes.
 func digest(byID []*api.Street, o Options) string {
 	var b []byte
 	number := func(v int) { b = binary.LittleEndian.AppendUint32(b, uint32(v)) }

@@ -9,8 +9,9 @@ import (
 // longestPiece is the most that a piece spans in either coordinate. It keeps the rounding of its direction to centimetres, and its gauges within 32 bits.
 const longestPiece = 1 << 15
 
-// A gauge is a signed distance as a linear function of position, in units of latitude times one.
-// Its terms wrap around, and their sum is right within 1,400 m of where it is zero.
+// A gauge gives a point's signed distance from a line, as a linear function of the point's coordinates. The result is in units of latitude,
+// multiplied by the fixed-point constant one. The terms overflow 32 bits on purpose: the overflows cancel, so the sum is right for points
+// within 1,400 m of the line.
 type gauge struct {
 	per    pair
 	offset int32
@@ -24,15 +25,16 @@ func (g *gauge) at(x, y int32) int32 { return x*int32(g.per.x) + y*int32(g.per.y
 
 // A piece is a straight part of a street, and serves both of its segments. The assembly reads it as eight words, in this order.
 type piece struct {
-	along, right   gauge // from its middle
+	along, right   gauge // how far a point is from its middle: in its direction, and towards the side on which forward traffic keeps
 	direction      pair
 	halfLength     int32
-	fast, kindCost int16 // speed is free up to fast
+	fast, kindCost int16 // the prior: a cost for each unit of speed above fast, and kindCost for the kind of road
 	segments       int32 // the forward one times two, plus one if there is a backward one
 }
 
 func (p *piece) forward() Segment { return Segment(p.segments >> 1) }
 
+// last returns the piece's backward segment, or the forward one if the street is one-way.
 func (p *piece) last() Segment { return Segment(p.segments>>1 + p.segments&1) }
 
 // place sets the piece's geometry.
@@ -49,7 +51,7 @@ func (p *piece) place(from, to grid.Point, leftHand bool) {
 	p.right = newGauge(uy*scale/one, -ux, middle)
 }
 
-// pointOf takes a vertex that streets.Check has passed.
+// pointOf converts a vertex from degrees. streets.Check must have passed it, since its range is not checked again.
 func pointOf(vertex [2]float64) grid.Point {
 	p, _ := grid.PointAt(vertex[0], vertex[1])
 	return p

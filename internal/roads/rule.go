@@ -10,25 +10,27 @@ import (
 // ruleName is part of every version. It must change whenever some reading could get another match.
 const ruleName = "gridline-roads/1"
 
-// The constants of the rule, which the package's overview states.
+// The constants of the rule, which docs/reference/matching.md states. Speeds are in 0.01 m/s. In a misfit or a score, 1024 stands
+// for odds of e to 1 against.
 const (
 	stepBits     = 16 // a step is 4 units of latitude, times one
 	weightBits   = 17
-	queueSpeed   = 800
-	turnKnee     = 2560
-	worstMisfit  = 14336
-	costPerSpeed = 4
-	mostPrior    = 6144
-	closeMargin  = 1024
+	queueSpeed   = 800   // a reading that is slower than this gets a setback
+	turnKnee     = 2560  // beyond about this cost, a heading that is further off adds little more
+	worstMisfit  = 14336 // a segment is a candidate only if its misfit is less
+	costPerSpeed = 4     // for each unit of speed above piece.fast
+	mostPrior    = 6144  // caps the prior, so that kind and speed cannot outweigh a clearly better fit
+	closeMargin  = 1024  // a match is a close call unless all other misfits exceed its own by this much
 )
 
-// kinds is in the order of streets.Kinds.
+// kinds has, for each kind of road in the order of streets.Kinds, its part of the prior and the limit that is assumed where none is posted.
 var kinds = [...]struct {
 	cost       int16
 	usualLimit reading.Speed
 }{{0, 3600}, {1024, 3000}, {1280, 2800}, {1536, 2800}, {1792, 2200}, {2048, 1400}}
 
-// A rule has the numbers that follow from the accuracy. Distances are in steps.
+// A rule has the numbers that follow from the accuracy. spread is the standard error of a position, allowing for lanes. reachSquared is the
+// square of the greatest distance at which a piece is considered. weight turns a squared distance into a misfit. Distances are in steps.
 type rule struct {
 	spread, reachSquared, weight int32
 }
@@ -56,6 +58,7 @@ type probe struct {
 	first, end uint32 // its square's part of index.near
 }
 
+// aim fills in a probe from a reading, except for first and end.
 func (r *rule) aim(p *probe, at grid.Point, speed reading.Speed, heading reading.Heading) {
 	p.x, p.y, p.speed = at.X, at.Y, int32(speed)
 	p.setback = 4 * int32(uint32(r.spread)*uint32(max(queueSpeed-p.speed, 0))/queueSpeed)
@@ -72,6 +75,8 @@ func (n *Network) matchPortable(probes []probe, matches []Match) {
 	}
 }
 
+// matchAmong scores a reading against both segments of each listed piece, and returns the segment with the least score. It also follows the
+// segment with the least misfit, the fittest, since a close call is judged by misfits alone.
 func (n *Network) matchAmong(near []uint32, r *probe) Match {
 	const nothing = math.MaxInt64
 	// best and fittest hold a score or a misfit in the upper half and its segment in the lower, so that a tie goes to the lowest segment.

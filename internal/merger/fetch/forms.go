@@ -68,6 +68,8 @@ func (f *Fetcher) Blocked(now node.Now, b *wire.Blocked) {
 	if g == nil {
 		return
 	}
+	// The group counts as held up, and not as lost, until waitsUntil (see room.go). A station repeats the notice with each frame while the
+	// wait lasts, and none says that it is over. Twice silence bridges one notice that is lost or late.
 	g.waitsUntil = now.Mono + 2*silence
 	if !b.Persistent || now.Mono < f.forms.busyUntil {
 		return
@@ -124,6 +126,9 @@ func (f *Fetcher) applyForms() {
 	}
 }
 
+// formOf returns the subscription that a group should have now. applyForms keeps it in g.wanted. It follows from the plan's form, d.Form,
+// and from g.form, which the merger has chosen because frames kept waiting. A greater Form value is a smaller form. The smaller of the two
+// forms wins, but the merger's own choice goes no further than d.Smallest. A need for positions overrides both, with plain frames.
 func (f *Fetcher) formOf(g *group) wire.GroupSubscription {
 	d := f.view.DeliveryOf(g.id)
 	switch own := min(g.form.Form, d.Smallest); {
@@ -185,6 +190,7 @@ func (f *Fetcher) Load(now node.Now) wire.LinkLoad {
 		if d := f.view.DeliveryOf(id); g.wanted.Form != d.Form || g.wanted.ErrorBudget != d.ErrorBudget {
 			load.Smaller = append(load.Smaller, wire.GroupForm{Group: id, Form: g.wanted.Form})
 		}
+		// Frames that the partner relays cross the link to the partner, and not to this merger, so they are not counted here.
 		if !g.relayed && !f.Silent(now, id) {
 			load.Bytes += g.linkBytes
 		}

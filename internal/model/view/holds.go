@@ -53,7 +53,8 @@ func (c *Cluster) ArchiveHold(group city.StationID) reading.Second {
 	return c.Archived(group)
 }
 
-// HistoryHold returns the second of arrival from which any group's frames are held for history.
+// HistoryHold returns the second of arrival from which any group's frames are held for history. Recorded is 0 only until the leader has
+// first set it. Until then there is no hold: taken as a second, 0 would hold every frame.
 func (c *Cluster) HistoryHold() reading.Second {
 	if c.Recorded == 0 {
 		return NoHold
@@ -61,7 +62,8 @@ func (c *Cluster) HistoryHold() reading.Second {
 	return c.Recorded
 }
 
-// FirstHold returns the start of the oldest bin that was wholly within the retention at some second.
+// FirstHold returns where history begins if it has no hold yet: the start of the oldest bin that can still be made, because it lies wholly
+// within the retention at the second at. In a new cluster that is the bin of the cluster's first second.
 func (v *View) FirstHold(at reading.Second) reading.Second {
 	bin := reading.Second(v.City.HistoryBinS)
 	return max(v.Cluster.First, v.City.Schedule.Retained(at)+bin) / bin * bin
@@ -75,7 +77,9 @@ func (c *Cluster) HistoryHoldOf(group city.StationID) reading.Second {
 // Archives reports whether the archive gets the readings of a second of arrival, so that history's bins can be made from there too.
 func (c *Cluster) Archives(due reading.Second) bool { return c.Archive.On() && due >= c.ArchivedFrom }
 
-// KeptFrom takes the oldest second that the retention keeps, and returns the oldest whose frames and epochs any group must keep.
+// KeptFrom takes the oldest second that the retention keeps, and returns the oldest whose frames and epochs any group must keep. That is
+// earlier if the archive or history holds frames. A hold is a second of arrival, and a reading that arrived then may have been taken up to
+// late_s before, so what is kept begins late_s before the hold.
 func (v *View) KeptFrom(retained reading.Second) reading.Second {
 	held := v.Cluster.HistoryHold()
 	if a := v.Cluster.Archive; a.On() {

@@ -11,7 +11,7 @@ import (
 // An Assignment says which query a reading counts for, where that is decided by matching the reading to a road and not by an area.
 type Assignment struct {
 	Query     int32 // its index in the survey, or negative for none
-	CloseCall bool
+	CloseCall bool  // another segment fits the reading nearly as well. It counts all the same, and also in Sum.CloseCalls.
 }
 
 // AddAssigned counts a block as Add does, but the caller says which query each reading counts for: assign must append one Assignment
@@ -22,7 +22,10 @@ func (t *Tally[B]) AddAssigned(b *past.Block, assign func([]Assignment, *frame.S
 	if home == nil {
 		return
 	}
+	// The block's notes do not depend on the assignments, so Add counts them, from a copy without the readings.
 	t.Add(&past.Block{Extent: b.Extent, Notes: b.Notes})
+	// A sieve is pooled scratch memory that collects the speeds by query and bin. At the end, t.empty makes panes of them and adds those to
+	// the tally's sums.
 	s := sieves.Get().(*sieve)
 	defer sieves.Put(s)
 	var assigned []Assignment

@@ -18,15 +18,20 @@ type listing struct {
 	byDistance bool
 }
 
+// The values of a listing's flags. In any other pane the second field is a packing width of at most maxWidth, shifted left by one,
+// and hasLongHeader. That is at most 33, so these values, 64 and 65, tell a listing from all others.
 const (
 	isListed         = 1 << 6
 	listedByDistance = isListed | 1
 )
 
+// Up to leastListed readings are listed whatever the bound. It must stay below 128, because Aged.AppendReadings writes such a count as a
+// varint of one byte.
 const leastListed = 96
 
-// MostListed returns the most moving readings that a listing should have. With more, a pane that is rounded to epsilon saves enough
-// memory to be worth making.
+// MostListed returns the most moving readings that a listing should have. With more, a pane that is rounded to epsilon saves enough memory
+// to be worth making. A listing grows with its readings, and a rounded pane with 1/epsilon, so the limit does too. The numbers only trade
+// time against memory: a listing is exact, so no bound rests on them.
 func MostListed(epsilon float64) int {
 	const most = 512
 	return int(max(leastListed, min(1.25/epsilon, most)))
@@ -115,6 +120,8 @@ func (b *Builder) List(most int, weight reading.Weight) (Pane, bool) {
 	for i := 0; i < len(b.runs) && n <= most; i++ {
 		n += int(b.runs[i].length)
 	}
+	// b.sum covers what is already in the builder's counts by speed, such as merged panes. Those readings are in no list, so a listing would
+	// lose them.
 	if n > most || b.sum.Count > 0 {
 		return Pane{}, false
 	}

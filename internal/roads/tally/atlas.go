@@ -1,6 +1,22 @@
 // Package tally counts readings by the segment that they match, and makes a table's rows from the counts.
 //
 // Its input is blocks of package past, wherever they come from. So live windows, remade bins, backfills and imports cannot disagree.
+//
+// A Region matches the readings of each block, and gives them to a Counter for each query. The counters yield Lots. A Window sums the lots
+// of a span of time, and makes the table's rows from them.
+//
+// The package's own words:
+//   - A lot is a query's readings that share a Key, and so may be summed together, with the facts of their time.
+//   - A step is a span of seconds whose readings a query counts together.
+//   - A reading is punctual if it arrived in time for the second in which it was taken (its age is 0), and otherwise delayed.
+//   - A note is a block's statement of what its readings cannot show, such as that readings were refused or a station was silent.
+//   - Facts are notes as they bear on one query, summed by cell. Conditions are all the facts of a window.
+//   - A piece is table.PieceSegments consecutive segments. A table is made and sent piece by piece.
+//   - A segment's reach is the cells in which a reading may match it.
+//   - The rest is the one row that a piece stores for all of its segments that have no row of their own.
+//   - An answer's flow (answer.Flow) is what alerts and rankings need besides its figures, such as when in the window it had readings.
+//   - A stop (answer.Stop) is the readings that one vehicle's wait at a signal could explain. It is set aside before thin traffic is called
+//     a jam.
 package tally
 
 import (
@@ -21,7 +37,7 @@ type Atlas struct {
 	city    *city.City
 	matcher *roads.Network
 	reach   *roads.Reach
-	limits  map[reading.Classes][]reading.Speed // by segment; under 0 for the classes that have none of their own
+	limits  map[reading.Classes][]reading.Speed // speed limits by segment. The key 0 has the general limits.
 }
 
 // NewAtlas indexes a map, which takes seconds for a large one. It keeps no part of the map.
@@ -59,9 +75,9 @@ type Region struct {
 	*Atlas
 	Shards []city.ShardID // whose cells it needs, in order
 
-	own    []city.ShardID
+	own    []city.ShardID // the territory's own shards, in order
 	covers []table.Bitmap // by piece; nil if it has every segment
-	needs  []bool         // by cell: within reach of one of its segments; likewise
+	needs  []bool         // by cell: whether it is within reach of one of the segments; nil if covers is
 }
 
 // Region returns the region of the territory with the given shards, which are in order. The first territory also gets the segments outside the city.
@@ -115,11 +131,13 @@ func (a *Atlas) Everywhere() *Region {
 	return a.Region(shards, true)
 }
 
-// Unmapped returns the region that has every segment of a version, for readings that have been matched elsewhere. It knows no cells, and cannot count.
+// Unmapped returns a region with every segment of a version but without its map, for making rows of readings that were matched elsewhere,
+// as an import's are. It knows no cells, so Count must not be called on it, and only Conditions.Everywhere applies to its segments.
 func Unmapped(version string, segments int) *Region {
 	return &Region{Atlas: &Atlas{Version: version, Segments: segments}}
 }
 
+// owns reports whether a shard is the territory's own, and not just read for a segment on the border.
 func (r *Region) owns(shard city.ShardID) bool {
 	_, found := slices.BinarySearch(r.own, shard)
 	return found
@@ -131,7 +149,7 @@ func (r *Region) Reads(shard city.ShardID) bool {
 	return found
 }
 
-// Covers returns the region's segments in a piece.
+// Covers returns the region's segments in a piece, or nil if the region has every segment.
 func (r *Region) Covers(piece int) table.Bitmap {
 	if r.covers == nil {
 		return nil

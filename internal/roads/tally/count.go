@@ -11,14 +11,15 @@ import (
 	"github.com/gridline/gridline/internal/roads"
 )
 
-// A Key says which readings may be summed together.
+// A Key says which readings may be summed together: readings with one key count in the same windows, and in the same bin of history.
 type Key struct {
 	Step    reading.Second // that they were taken in
 	Cutoff  reading.Second // of the first window that counts them; 0 if none does
 	Arrival reading.Second // the bin in which they arrived; 0 if history does not count them
 }
 
-// A Lot is some readings of one Key, and what else is known of their cells and seconds. It is immutable.
+// A Lot is some of a query's readings that have one Key, by segment, with the facts of their cells and seconds and the number of readings
+// that matched no segment. It is immutable.
 type Lot struct {
 	keyed.Source
 	Cutoff, Arrival reading.Second
@@ -43,17 +44,20 @@ func SourcesOf(lots []*Lot) []keyed.Source {
 	return sources
 }
 
-// Size is about the memory that it takes.
+// Size estimates the lot's memory, in bytes.
 func (l *Lot) Size() int { return 128 + l.Source.Size() + cellFactsSize*len(l.Facts) }
 
-// A Filing says where the readings of one second and one second of arrival go. A zero Key stands for nowhere.
+// A Filing says into which lots go the readings that were taken in one second and arrived in one second. They are counted in the lot of the
+// embedded Key. Any of the three keys may be zero, which stands for no lot.
 type Filing struct {
 	Key
-	Lag     Key // their segments are marked under this as having readings that come too late
-	Silence Key // this also gets the stations that were silent in the second of arrival
+	Lag     Key // the lot in which their segments are marked as having readings that come too late
+	Silence Key // a further lot that is told of the stations that were silent in the second of arrival
 }
 
-// A Counter stages the readings of one query. It is not safe for concurrent use.
+// A Counter collects the readings of one query into lots. The caller sets Filter, File and perhaps Step, passes the counter to Region.Count
+// with each block, and then calls Lots. File says where the readings of a second and a second of arrival go, and its results are cached. A
+// Counter is not safe for concurrent use.
 type Counter struct {
 	Filter reading.Filter
 	File   func(second, arrival reading.Second) Filing
@@ -65,7 +69,7 @@ type Counter struct {
 	inBlock  []*filings // by the seconds of the block that is being counted
 }
 
-// filings holds the open filings of one second of arrival.
+// filings caches the results of Counter.File for one second of arrival.
 type filings struct {
 	arrival  reading.Second
 	toEnd    uint32 // seconds from the arrival to the last of its step
@@ -73,6 +77,7 @@ type filings struct {
 	delayed  []*openFiling // by how many steps earlier they were taken
 }
 
+// An openFiling is a Filing with each key resolved to its lot, or to nil for a zero key.
 type openFiling struct{ lot, lag, silence *openLot }
 
 // An openLot is a lot to which readings are still being added.
@@ -97,6 +102,7 @@ func (c *Counter) begin(e past.Extent) {
 	}
 }
 
+// filingOf returns the filing of the readings that were age seconds old when they arrived in f's second.
 func (c *Counter) filingOf(f *filings, age uint32) *openFiling {
 	if age == 0 {
 		return &f.punctual
@@ -174,6 +180,9 @@ func (r *Region) Count(b *past.Block, takes Takes, counters []*Counter) {
 	}
 }
 
+// stage adds the matched readings of one cell to a counter. own says that the cell is the territory's own: only then are unmatched readings
+// counted, or two territories would count those of a border. A reading that does not state what the filter asks about is recorded by a
+// marker without a speed, so that the row can say how many could not be judged.
 func (r *Region) stage(c *Counter, e past.Extent, columns *past.Columns, matches []roads.Match, takes Takes, own bool) {
 	hour := past.HourOf(e.From)
 	for i, match := range matches {
@@ -203,10 +212,12 @@ func (r *Region) stage(c *Counter, e past.Extent, columns *past.Columns, matches
 	}
 }
 
-// placesFunc returns what is taken of a note's cell, or of all of its block's cells.
+// A placesFunc returns the places to which a note applies, given the note's cell, which may be past.AllCells. It leaves out the cells whose
+// readings of that arrival and kind are not taken, since their facts must not be counted either.
 type placesFunc func(cell grid.Cell, arrival reading.Second, delayed bool) []Place
 
-// placesIn keeps a shard in one piece where all of it is taken. A station that sheds has a note about all cells for each age.
+// placesIn returns the placesFunc of a block. A note about all cells yields one Place for the whole shard if every cell is taken, and the
+// result is cached. Both save work when a station sheds readings, since it then has such a note for each age.
 func (r *Region) placesIn(b *past.Block, takes Takes) placesFunc {
 	type when struct {
 		arrival reading.Second
@@ -240,6 +251,8 @@ func (r *Region) placesIn(b *past.Block, takes Takes) placesFunc {
 	}
 }
 
+// note adds a note's facts, once for each second of arrival that it covers in the block, to the lots in which readings of its age are
+// filed.
 func (c *Counter) note(b *past.Block, n *past.Note, places placesFunc) {
 	facts, relevant := factsOf(&n.Fact, b.Home, &c.Filter)
 	for arrival := max(n.From, b.From); relevant && arrival < min(n.To, b.To); arrival++ {

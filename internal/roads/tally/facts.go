@@ -23,12 +23,13 @@ func (p Place) compare(other Place) int {
 	return cmp.Or(cmp.Compare(p.Cell, other.Cell), cmp.Compare(p.Shard, other.Shard))
 }
 
-// CellFacts are what the readings do not tell of each cell of a place in some time. Their unit is one second of the cell.
+// CellFacts say what the readings of some span of time cannot show about each cell of a place: how much went unobserved or was refused, and
+// how much is missing because stations have not delivered it. Unobserved and Missing are in seconds of the cell's traffic.
 type CellFacts struct {
 	Place
 	observation.Facts
 	Missing  float64
-	Stations []city.StationID // from which that is missing, in order
+	Stations []city.StationID // the stations whose readings are missing, in order
 }
 
 const cellFactsSize = int(unsafe.Sizeof(CellFacts{}))
@@ -97,7 +98,8 @@ func (c *Conditions) AddLots(in *city.City, lots []*Lot) (unmatched uint64) {
 	return unmatched
 }
 
-// FactsOf returns a segment's facts. Each cell within the segment's reach counts alike, and the unit is one second of all those cells.
+// FactsOf returns a segment's facts, from those of the cells within its reach and from c.Everywhere. The cells' unobserved and missing
+// seconds are averaged, so they can be compared with the window's length. Their other facts are summed.
 func (a *Atlas) FactsOf(c *Conditions, s roads.Segment) (sum CellFacts) {
 	if c.Normal() {
 		return sum
@@ -134,7 +136,8 @@ func (r *Region) Lacks(c *Conditions) bool {
 	return len(c.Everywhere.Stations) > 0 || slices.ContainsFunc(c.cells, func(f CellFacts) bool { return len(f.Stations) > 0 && r.owns(r.city.Shard(f.Cell)) })
 }
 
-// Observes reports whether anything was observed in the region's cells, in a period of the given seconds.
+// Observes reports whether anything was observed in the region's own cells, in a period of the given seconds. It is false only if each of
+// those cells went unobserved for the whole period.
 func (r *Region) Observes(c *Conditions, seconds float64) bool {
 	unobserved := 0
 	for _, f := range c.cells {

@@ -8,7 +8,9 @@ import (
 	"github.com/gridline/gridline/internal/quantile/keyed"
 )
 
-// A Pile keeps lots for a caller that has a goroutine to itself, and rounds them so that their memory follows the segments and not the readings.
+// A Pile collects a query's lots in bounded memory. When enough have been added, it replaces all the lots of each key by one rounded lot,
+// whose size depends on the number of segments and not of readings. Add does that work itself, so the caller must be on a goroutine that
+// may be kept busy.
 type Pile struct {
 	Lots []*Lot
 
@@ -20,7 +22,7 @@ type Pile struct {
 // NewPile returns an empty pile of a query's lots.
 func NewPile(spec *view.Spec, segments int) *Pile { return &Pile{spec: spec, segments: segments} }
 
-// Add takes further lots. They keep half of the query's bound.
+// Add takes further lots, and may round all that the pile has. Rounding uses at most half of the query's error bound.
 func (p *Pile) Add(lots []*Lot) {
 	const leastBytes, bytesPerSegment = 16 << 20, 128
 	p.Lots = append(p.Lots, lots...)

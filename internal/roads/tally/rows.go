@@ -15,12 +15,12 @@ import (
 
 // A Window is all that is known of a query's readings in a span of time. Its pieces may be made in parallel.
 type Window struct {
-	table.Header // but for its Index
+	table.Header // Index is ignored: Piece sets it for each piece
 	*Region
 	Spec       *view.Spec
 	Start      reading.Second
 	Step       reading.Second // the length of the sources' steps
-	Seconds    float64        // that the conditions are about
+	Seconds    float64        // the length of the time that Conditions describe
 	Settling   int            // as in answer.Flow
 	Sources    []keyed.Source
 	Conditions *Conditions
@@ -65,7 +65,8 @@ func (w *Window) Piece(summer *keyed.Summer, index int) *table.Packed {
 	return m.piece.Pack()
 }
 
-// passOver gives rows to the segments before until, which have no readings. The first such row becomes the piece's common row.
+// passOver deals with the segments from next up to until, which have no readings. The first one's row becomes the rest. A later one gets a
+// row of its own only if its facts make it differ from the rest, which cannot happen under normal conditions.
 func (m *rowMaker) passOver(until int) {
 	var none keyed.Sum
 	for ; m.next < until; m.next++ {
@@ -86,12 +87,15 @@ func (m *rowMaker) passOver(until int) {
 	}
 }
 
-// alike compares two rows without readings.
+// alike reports whether two rows without readings say the same, so that one can stand for both.
 func alike(a, b *answer.Answer) bool {
 	return a.Status == b.Status && answer.Unobserved(a.Observed) == answer.Unobserved(b.Observed) && a.Refused == b.Refused &&
 		a.SilentStations == b.SilentStations && a.Flow == b.Flow && a.Covered == b.Covered && slices.Equal(a.Missing, b.Missing)
 }
 
+// describe fills r with the answer for the segment at an offset in the piece. If any station's readings are missing within the segment's
+// reach, the row is incomplete and has no figures. A query without thresholds of its own is given the segment's speed limit as one, if that
+// is known.
 func (m *rowMaker) describe(r *table.Row, offset int, sum *keyed.Sum) {
 	segment := roads.Segment(m.piece.First() + offset)
 	r.Reset(m.Query, m.End)

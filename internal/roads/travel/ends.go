@@ -17,6 +17,8 @@ import (
 // An End is where a route may begin, pass or finish. The route takes whichever of its positions makes it quickest.
 type End []choice
 
+// A choice is one position that an End may stand for. penaltyS is added to the time of a route that uses it, so that of the streets around
+// a point the nearer ones are preferred.
 type choice struct {
 	roads.Position
 	penaltyS float64
@@ -74,7 +76,7 @@ func FindEnd(m *roads.Map, text string, begins bool) (End, error) {
 	return end, nil
 }
 
-// meets reports whether a junction on a segment is also on another street, which is among some segments that are in order.
+// meets reports whether one of the segments in others, which must be sorted, is at a junction and is not of the same street as own.
 func meets(m *roads.Map, junction roads.Junction, own roads.Segment, others []roads.Segment) bool {
 	for p := range m.At(junction) {
 		if _, found := slices.BinarySearch(others, p.Segment); found && !m.SameStreet(own, p.Segment) {
@@ -105,6 +107,7 @@ func pointOf(text string) (p streets.Point, ok bool) {
 	return p, true
 }
 
+// endNear returns the end for a point: the nearest position on each segment that is about as near to it as the nearest segment.
 func endNear(m *roads.Map, p streets.Point) (end End, _ error) {
 	if _, onEarth := grid.PointAt(p[0], p[1]); !onEarth {
 		return nil, fmt.Errorf("%v,%v is no longitude and latitude", p[0], p[1])

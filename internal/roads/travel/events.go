@@ -62,7 +62,9 @@ func (r Roads) Follow(events []*Event, queues []Queue, endMS int64) (begun []*Ev
 // HasEnded reports whether an event has joined another, or has had no queue for LingerMS.
 func (e *Event) HasEnded(endMS int64) bool { return e.Joined || endMS-e.LastMS >= LingerMS }
 
-// IsSeenToMove reports whether a window shows that an event's traffic moves. An empty road may be closed, or its feed may be down.
+// IsSeenToMove reports whether a window shows that an event's traffic moves: none of its segments is unknown or in doubt, and one has
+// traffic that does more than creep. Empty segments do not show it, since the road may be closed or its feed down. It is also true if the
+// map no longer has any of the segments.
 func (r Roads) IsSeenToMove(e *Event, trafficOf func(roads.Segment) Traffic) bool {
 	moves, onMap := false, false
 	for _, id := range e.Segments {
@@ -79,8 +81,10 @@ func (r Roads) IsSeenToMove(e *Event, trafficOf func(roads.Segment) Traffic) boo
 	return moves || !onMap
 }
 
-// LookBack moves the start of a queue's bottleneck to an earlier time, if its segments had a queue then. It is given ever earlier times.
-// The bottleneck stays AtLeast until its segments are seen to have had none for LingerMS.
+// LookBack helps to find when a bottleneck began. The caller calls it with ever earlier times, and the traffic of each. If q's segments had
+// a queue at that time, b.StartMS moves back to it. b.AtLeast, which says that the true start may be earlier still, is cleared once they
+// are seen without a queue LingerMS or more before the start. A time that is too long before the start changes nothing, since the gap may
+// hide the end of another bottleneck.
 func (r Roads) LookBack(b *api.Bottleneck, q *Queue, atMS int64, trafficOf func(roads.Segment) Traffic) {
 	if !b.AtLeast || atMS >= b.StartMS {
 		return

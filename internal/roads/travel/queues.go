@@ -13,9 +13,9 @@ import (
 const (
 	// freewayShare of its limit makes a freeway slow. A street is slow at api.JamShare.
 	freewayShare = 0.7
-	// LeastCount is how many readings a slow segment has at least, and half of them are not its slowest vehicle's.
+	// A segment is slow only if it has at least LeastCount readings, and at least LeastCount/2 that are not its slowest vehicle's.
 	LeastCount = 4
-	// Without that vehicle, its mean is at most this much above the speed that makes it slow.
+	// Without the slowest vehicle, its mean must be below allowance times the speed that makes it slow.
 	allowance = 1.1
 
 	// Streets have a queue at every signal. A queue is a bottleneck only if it costs each vehicle more than a red
@@ -41,7 +41,7 @@ func (t *Traffic) IsSlow(mps float64) bool {
 	return t.State == Measured && t.MeanMPS < mps && t.Count >= LeastCount && t.Evidence.Passing >= LeastCount/2 && t.Evidence.PassingMPS < allowance*mps
 }
 
-// A Slow is a segment whose traffic is.
+// A Slow is a segment whose traffic is slow (see Traffic.IsSlow), with that traffic.
 type Slow struct {
 	Segment roads.Segment
 	Traffic
@@ -57,13 +57,14 @@ type Queue struct {
 	Sure     bool    // it makes a bottleneck; otherwise it only keeps one going
 }
 
-// A link is where a slow segment leads.
+// A link says which slow segment comes next downstream of a slow segment, and how long a hole lies between them.
 type link struct {
 	to    int // among the slow ones, or -1
 	holeM float64
 }
 
-// Queues joins slow segments, which are in order. It returns the greatest delay first.
+// Queues joins slow segments, which must be sorted by SortSlow, into queues, and returns those with the greatest delay first. Each segment
+// links to at most one downstream, so once cycles are cut the links form trees. Each tree is a queue, and its root the head.
 func (r Roads) Queues(slow []Slow) (queues []Queue) {
 	links, seenBy := make([]link, len(slow)), make([]int, len(slow))
 	for i := range slow {
@@ -96,7 +97,8 @@ func (r Roads) Queues(slow []Slow) (queues []Queue) {
 	return queues
 }
 
-// queueFrom adds up the segments that lead to a head. It reports false if they are no more than a signal explains.
+// queueFrom adds up the tree of segments that lead to a head, breadth first. behind[i] lists the segments that link to segment i. It
+// reports false if the queue is no more than a signal explains.
 func (r Roads) queueFrom(head int, slow []Slow, links []link, behind [][]int) (q Queue, counts bool) {
 	type branch struct { // from the head back to a segment
 		tail                      int
@@ -125,7 +127,9 @@ func (r Roads) queueFrom(head int, slow []Slow, links []link, behind [][]int) (q
 	return q, q.Sure || onFreeways > 0 || q.DelayS >= lastingS
 }
 
-// surelyBelowMPS is a street's mean without its slowest vehicle. One red can fill a short window, so there standing readings are left out too.
+// surelyBelowMPS returns a cautiously high estimate of a street's speed, by which a queue is judged sure: its mean without its slowest
+// vehicle. One red light can fill a short window, so there standing readings are left out too, and if too few remain the result is freeMPS,
+// which means no delay.
 func (t *Traffic) surelyBelowMPS(freeMPS float64) float64 {
 	const leastMPS = 0.3 // or a few metres of standing traffic would cost any time
 	switch {
@@ -181,7 +185,8 @@ func (r Roads) onward(s roads.Segment, slow []Slow) (straight roads.Segment, to 
 	return straight, to
 }
 
-// Describe returns some queues, which are of one window or step, as one bottleneck without its times. The first has its head.
+// Describe returns some queues, which are of one window or step, as one bottleneck without its start and duration. The first queue's head
+// is the bottleneck's.
 func (r Roads) Describe(queues ...*Queue) api.Bottleneck {
 	b := r.Measure(queues...)
 	for _, q := range queues {
@@ -194,7 +199,7 @@ func (r Roads) Describe(queues ...*Queue) api.Bottleneck {
 	return b
 }
 
-// Measure is Describe without the lists.
+// Measure is Describe without the lists of segments, lines and doubts.
 func (r Roads) Measure(queues ...*Queue) (b api.Bottleneck) {
 	head := queues[0].Segments[0].Segment
 	b.Head, b.Name = r.ID(head), string(r.AppendName(nil, head))

@@ -17,7 +17,7 @@ type Ranking struct {
 	byHead map[string]*tally
 }
 
-// A tally is of one event, or of all that have had one head.
+// A tally sums the duration and lost time of one event, or of all the ended events that were assigned to one head.
 type tally struct {
 	events      int
 	seconds     int64

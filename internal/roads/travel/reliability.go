@@ -11,7 +11,7 @@ import (
 // QuarterHourS is the step of the travel times that the indices are defined on.
 const QuarterHourS = 900
 
-// leastQuarterHours must have an estimate for any figure. With fewer, p95 would be the slowest.
+// leastQuarterHours is how many quarter hours must have an estimate before any figure is given. With fewer, p95 would be the slowest.
 const leastQuarterHours = 20
 
 // lottrPeriods are the periods of the US Level of Travel Time Reliability, 23 CFR 490.511(b)(1).
@@ -21,7 +21,7 @@ var lottrPeriods = [...]struct {
 	from, to    int
 }{{"mon-fri", "6-10", false, 6, 10}, {"mon-fri", "10-16", false, 10, 16}, {"mon-fri", "16-20", false, 16, 20}, {"sat-sun", "6-20", true, 6, 20}}
 
-// IsWeekend goes by the clock of t's zone.
+// IsWeekend reports whether t is on a Saturday or Sunday in its own time zone.
 func IsWeekend(t time.Time) bool { return t.Weekday() == time.Saturday || t.Weekday() == time.Sunday }
 
 // Reliability sums up a route's travel times, which are of quarter hours.
@@ -51,7 +51,8 @@ func (route Route) Reliability(times []api.TravelTime, zone *time.Location) api.
 	return r
 }
 
-// summarize counts a blocked quarter hour as slower than any other. To leave it out would make the worst roads look the most reliable.
+// summarize returns the mean, percentiles and indices of some quarter hours' travel times. In the percentiles a blocked quarter hour counts
+// as slower than any other, since to leave it out would make the worst roads look the most reliable. A percentile that falls on one is nil.
 func summarize(times []api.TravelTime, freeFlowS float64) (s api.TravelTimes) {
 	var sorted []float64
 	sum := 0.0

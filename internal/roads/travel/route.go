@@ -25,7 +25,7 @@ func (r Roads) WholeLeg(s roads.Segment) Leg { return Leg{r, s, 0, r.LengthM(s)}
 
 func (l Leg) metres() float64 { return l.ToM - l.FromM }
 
-// Line is in degrees.
+// Line returns the leg's part of its segment's line, in degrees.
 func (l Leg) Line() streets.Line { return l.Roads.Points(l.Segment).Cut(l.FromM, l.ToM) }
 
 // A Route is legs in the order of travel.
@@ -69,6 +69,7 @@ type step struct {
 	arrives    bool
 }
 
+// A frontier is the search's heap of steps, with the quickest on top.
 type frontier []step
 
 func (f frontier) Len() int           { return len(f) }

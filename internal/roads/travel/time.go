@@ -34,7 +34,9 @@ func (route Route) Describe() api.Route {
 	return d
 }
 
-// Time estimates how long the route takes, given each leg's traffic in one window or step.
+// Time estimates how long the route takes, given each leg's traffic in one window or step. A measured leg takes its length over its mean
+// speed, and any other is taken at free flow. There is no estimate, but a Reason, if some leg rules one out (see whyNoTime) or less than
+// half of the length has readings.
 func (route Route) Time(trafficOf func(leg int) Traffic) (t api.TravelTime) {
 	var seconds, withReadings, thin float64
 	afterJam := false
@@ -71,7 +73,8 @@ func (route Route) Time(trafficOf func(leg int) Traffic) (t api.TravelTime) {
 func inTenths(x float64) float64     { return math.Round(10*x) / 10 }
 func inHundredths(x float64) float64 { return math.Round(100*x) / 100 }
 
-// whyNoTime returns why a route over a segment has no travel time, or is empty.
+// whyNoTime returns the reason why a route over a segment can have no travel time, or "" if the segment gives none. afterJam says that the
+// route comes to the segment from a jam.
 func (r Roads) whyNoTime(s roads.Segment, t *Traffic, afterJam bool) string {
 	switch {
 	case t.State == Unknown:
@@ -96,10 +99,12 @@ func (r Roads) whyNoTime(s roads.Segment, t *Traffic, afterJam bool) string {
 	return ""
 }
 
+// costsMuch reports whether a segment takes over muchS longer at a speed than at free flow.
 func (r Roads) costsMuch(s roads.Segment, mps float64) bool {
 	return r.LengthM(s)/mps > r.LengthM(s)/r.FreeFlowMPS(s)+muchS
 }
 
+// isImpassable reports whether a speed is a jam in which the segment would take longer than blockedS.
 func (r Roads) isImpassable(s roads.Segment, mps float64) bool {
 	return mps < api.JamShare*r.FreeFlowMPS(s) && r.LengthM(s) > blockedS*mps
 }

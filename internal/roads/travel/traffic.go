@@ -2,6 +2,17 @@
 //
 // Its inputs are exact, and its results are estimates. It treats a live window and a step of history alike.
 // journal/travel-times.md and journal/bottlenecks.md say how its constants were chosen, and how often it is right.
+//
+// The package's own words:
+//   - A segment's free flow is its speed limit, or a low guess at it. Delay is time taken beyond the time at free flow.
+//   - A freeway is a fast road without signals. Any other road is a street, where some queueing is normal.
+//   - A queue is a chain or tree of slow segments in one window or step. Its head is the segment farthest downstream, and a hole is a short
+//     stretch within it that is not slow.
+//   - An event is a bottleneck: a queue that is followed through time. Only a sure queue, one that a red light or a parked vehicle cannot
+//     explain, begins one.
+//   - Passing readings are those of all vehicles but a segment's slowest, which may be parked. Evidence is thin if too few readings remain
+//     without one vehicle's stop (see answer.Evidence).
+//   - A route is a list of legs, each a segment or a part of one. An end is a place that the user names for it to begin, pass or finish.
 package travel
 
 import (
@@ -86,7 +97,7 @@ func TrafficOf(a *answer.Answer, evidence answer.Evidence, weight reading.Weight
 	return t
 }
 
-// MeanByTime is in m/s.
+// MeanByTime returns an answer's mean speed by time in m/s, whichever weight its query has.
 func MeanByTime(a *answer.Answer, weight reading.Weight) float64 {
 	if weight == reading.ByDistance {
 		return a.Flow.MeanByTime.MPS()
@@ -94,7 +105,7 @@ func MeanByTime(a *answer.Answer, weight reading.Weight) float64 {
 	return a.Mean.MPS()
 }
 
-// inDoubt reports whether readings may be missing.
+// inDoubt reports whether an answer's reasons for doubt say that readings may be missing, as all but api.DoubtMixed do.
 func inDoubt(doubt []string) bool {
 	return slices.ContainsFunc(doubt, func(reason string) bool { return reason != api.DoubtMixed })
 }
