@@ -36,7 +36,8 @@ type backlogWindow struct {
 	ackedAt       time.Time
 }
 
-// note counts the readings that a batch has left Shed or Unknown. All have failed if the ack was slow, unless a group that did not answer explains that.
+// note adds a batch's ack to the fading counts, and returns how many of its readings failed, which means Shed or Unknown. If the ack was
+// not prompt they all count as failed, unless an Unknown shows that the station was waiting for a group that did not answer.
 func (w *backlogWindow) note(statuses []ReadingStatus, now time.Time, prompt bool) (failed int) {
 	for _, status := range statuses {
 		if status == Shed || status == Unknown {
@@ -70,7 +71,8 @@ func (w *backlogWindow) release(statuses []ReadingStatus, sent, now time.Time, p
 	return reopened
 }
 
-// hasRoom reports whether a station's window lets an attempt through. Readings that can no longer be saved get only the smallest.
+// hasRoom reports whether a station's backlogWindow lets an attempt through, as it always does a live one. Readings that can no longer be
+// saved may use only smallestWindow of it.
 func (s *Sender) hasRoom(now time.Time, a *attempt, link *stationLink) bool {
 	if a.newest >= s.liveFrom(now) {
 		return true
@@ -121,7 +123,9 @@ func (s *Sender) learnGraces(header http.Header) {
 	s.askedAt = time.Now()
 }
 
-// checkGraces asks a station for late_s again, if an ack shows that it has been raised, or that it would matter. Only a new stream is told it.
+// checkGraces keeps the sender's late_s up to date, since it may be raised while a stream is open. It asks again if an ack shows a reading
+// saved at a greater age than the sender thought possible or, at most once in askEvery, if readings are failing. A station states late_s
+// only when a stream begins, so asking means opening a stream and closing it.
 func (s *Sender) checkGraces(now time.Time, link *stationLink, statuses []ReadingStatus) {
 	raised := false
 	for _, status := range statuses {

@@ -5,12 +5,15 @@ import (
 	"time"
 )
 
+// afford pays for resending some readings, and reports whether it could. If the budget is short and free is set, it tries the free
+// allowance.
 func (r *route) afford(now time.Time, readings int, free bool) bool {
 	return r.options.NoRetryBudget || r.budget.spend(now, readings) || free && r.spendFree(now, readings)
 }
 
-// spendFree draws on the free allowance. The routes that use it share it, or a sender would resend the more in vain the more writers it knows.
-// But none waits longer than longestPause for it.
+// spendFree draws on the free allowance of freeRate readings a second, and reports whether it could. The routes that use the allowance
+// share it, since otherwise a sender's useless resends would grow with the number of writers that it knows. But one draw never costs a
+// route more than longestPause.
 func (r *route) spendFree(now time.Time, readings int) bool {
 	b := &r.budget
 	if b.freeAt.Sub(now) >= time.Second {

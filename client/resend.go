@@ -9,6 +9,10 @@ import (
 	"time"
 )
 
+// This file sends a submission's readings until each has a final status. A reading counts once however often it is sent, so resending is
+// always safe, and the care goes into not adding load to a cluster in trouble: resends pause, and draw on a budget (budget.go). A reading
+// is live until its second is sealed, and savable until late_s after that. Live readings go first.
+
 const (
 	// The pause before a reading that is not live is sent again doubles each time.
 	firstPause, longestPause = 250 * time.Millisecond, 8 * time.Second
@@ -30,13 +34,13 @@ const (
 // An attempt is one batch of a submission's readings. It is sent once, and to a second station if the first falls silent.
 type attempt struct {
 	*submission
-	indexes        []int32
-	oldest, newest int64 // of its readings' times
-	priority       int64 // among waiting attempts; the lowest goes first
+	indexes        []int32 // of its readings, among the submission's
+	oldest, newest int64   // of its readings' times
+	priority       int64   // among waiting attempts; the lowest goes first
 
 	tries     int          // how many attempts came before it
-	charged   bool         // to the retry budget
-	notAt     *stationLink // where the last one failed
+	charged   bool         // sending it draws on the retry budget
+	notAt     *stationLink // the station at which the previous attempt failed, and which this one avoids
 	scouts    bool         // it has failed so often that it tries the scout
 	notBefore time.Time
 
@@ -59,7 +63,8 @@ func (a *attempt) narrow(indexes []int32) {
 	}
 }
 
-// certainty ranks the statuses. Shed and Early speak only of one request, so they do not replace an Unknown from another, which may have saved the reading.
+// certainty ranks the statuses, and a reading's status is replaced by one of a higher rank. Shed and Early say only that one request did
+// not save the reading. So they do not replace an Unknown from another request, which may have saved it.
 func certainty(status ReadingStatus) int {
 	switch status {
 	case Shed:
@@ -141,7 +146,8 @@ func (s *Sender) giveUpInterval() time.Duration {
 	return min(cmp.Or(s.options.GiveUpAfter/10, longestLivePause), longestLivePause)
 }
 
-// trySend reports false if the attempt must wait.
+// trySend sends an attempt, in several batches if the uplink asks for smaller ones. It reports true if nothing is left to send, also
+// because the submission has ended, and false if the attempt, or what remains of it, must wait.
 func (r *route) trySend(now time.Time, a *attempt) bool {
 	if limit := r.options.GiveUpAfter; r.fatal != nil || limit > 0 && now.Sub(a.began) > limit {
 		r.abandon(a.submission)
@@ -257,7 +263,9 @@ func (r *route) acknowledged(a *attempt, link *stationLink, statuses []ReadingSt
 	r.finish(a.submission)
 }
 
-// retry starts the next attempt for the readings that need one.
+// retry starts the next attempts, after an ack from link has left some readings without a final status. Unknown readings are always sent
+// again. Shed ones are sent again while late_s lets them be saved, or once at another station if a whole live batch was shed. broken says
+// that the connection broke before the ack.
 func (r *route) retry(now time.Time, a *attempt, link *stationLink, broken bool) {
 	with := func(status ReadingStatus, from int64) *attempt {
 		next := newAttempt(a.submission, slices.DeleteFunc(slices.Clone(a.indexes), func(i int32) bool { return a.statuses[i] != status || a.readings[i].Time < from }))
@@ -295,7 +303,8 @@ func (r *route) retry(now time.Time, a *attempt, link *stationLink, broken bool)
 	}
 }
 
-// pause sets when a resend may go.
+// pause sets when a resend may go, by exponential backoff with jitter. The pause is kept short for readings that are live, or will soon be
+// too late to be saved.
 func (s *Sender) pause(now time.Time, a *attempt) {
 	pause := min(firstPause<<min(a.tries-1, 8), longestPause)
 	lastChance := a.newest >= s.savableFrom(now) && a.oldest < s.savableFrom(now.Add(2*pause))
@@ -305,8 +314,9 @@ func (s *Sender) pause(now time.Time, a *attempt) {
 	a.notBefore = now.Add(pause/2 + rand.N(pause/2))
 }
 
-// hedge is called for each period of silence. If the budget allows, it sends another station the live readings that the silent
-// one has, and new ones too. Whichever ack comes first counts. Even without the budget it leaves a station that stays silent.
+// hedge is called each time a station has been silent for another period. If the budget allows, it sends another station copies of the live
+// readings that await the silent one's ack, and has new readings avoid the silent one. Whichever ack comes first counts. After mostSilences
+// periods the station is avoided even without the budget, and readings that are not live are copied too.
 func (r *route) hedge(silent *stationLink) {
 	r.lock()
 	defer r.unlock()

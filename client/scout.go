@@ -17,7 +17,8 @@ type scout struct {
 
 const scoutSpan = time.Second
 
-// pickScout returns the scout if it works, or else nil.
+// pickScout returns the scout if it is connected, is not being avoided, and is not notAt. Otherwise it returns nil, and replaces a scout
+// that has had its time and does not work.
 func (r *route) pickScout(now time.Time, notAt *stationLink) *stationLink {
 	l := r.scout.link
 	if l != nil && l.isConnected() && !now.Before(l.avoidUntil) {

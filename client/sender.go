@@ -46,7 +46,8 @@ type Sender struct {
 	after        []func() // to be called once the lock is released
 }
 
-// A submission is the readings of one call of Submit.
+// A submission is the readings of one call of Send or Submit. It is divided into attempts (resend.go), which each go by a route (route.go).
+// It is settled, and its caller told the statuses, when the last attempt has ended or when it is abandoned.
 type submission struct {
 	readings []Reading
 	statuses []ReadingStatus
@@ -214,7 +215,8 @@ func (s *Sender) settle(sub *submission) {
 	}
 }
 
-// abandon settles a submission as it stands.
+// abandon settles a submission without waiting any longer. Readings that were sent and have no ack yet become Unknown, since they may have
+// been saved.
 func (s *Sender) abandon(sub *submission) {
 	if sub.settled == nil {
 		return

@@ -51,7 +51,9 @@ func (l *stationLink) isConnected() bool { return l.stream != nil && l.stream.Er
 
 func (l *stationLink) isSaving(now time.Time) bool { return now.Sub(l.savedAt) < savingSpan }
 
-// noteAck takes the statuses of a batch. That a busy station leaves resends Unknown says nothing of how it does with live readings.
+// noteAck updates what is known of the station from a batch's ack. live says that the batch was a first try of readings that could still be
+// saved. A station that leaves a whole batch Unknown is avoided. But if the batch was not live and the station is busy or is saving other
+// readings, it is not, since that says nothing of how it does with live readings.
 func (l *stationLink) noteAck(now time.Time, statuses []ReadingStatus, live bool) {
 	l.silences = 0
 	if live && slices.Contains(statuses, Shed) && slices.Contains(statuses, Saved) {
@@ -104,7 +106,9 @@ func (r *route) pick(now time.Time, notAt *stationLink) *stationLink {
 	return picked
 }
 
-// staysAtWriter reports whether a resend goes to the station that has just failed it. Any other would only forward it there.
+// staysAtWriter reports whether a resend should go to the same station that has just failed it. It should if it is not live, and the
+// station is its group's writer and is saving other readings: any other station would only forward it there. After triesAtWriter tries it
+// goes elsewhere, in case the writer has changed.
 func (r *route) staysAtWriter(now time.Time, next *attempt, link *stationLink) bool {
 	return r != r.own && len(r.links) > 0 && link == r.links[0] && link.isSaving(now) && next.newest < r.liveFrom(now) && next.tries < triesAtWriter
 }

@@ -62,14 +62,17 @@ func (u *uplink) needsPing() bool {
 	return untimed >= u.batchSize() || untimed > 0 && u.sent.old-u.arrived.old >= u.limit
 }
 
-// allowance is how long the way to a station may take. The queue must also last until the next look at what waits.
-// Silence may not have been set to suit the city, so commit_ms is also taken to be as long as the first grace allows.
+// allowance is the longest that a ping may take without the backlog counting as too much for the path. It is the idle time, or a round trip
+// and the station's commit_ms if that is more, plus uplinkQueue, plus enough queue to keep the path busy until the waiting attempts are
+// next looked at. commit_ms is inferred from Silence. That may not have been set to suit the city, so it is also taken to be as long as the
+// grace allows.
 func (r *route) allowance(u *uplink) time.Duration {
 	commit := max(r.options.Silence-silenceMargin, min(r.times.First(), longestCommit))
 	return max(u.idle, u.roundTrip+commit) + uplinkQueue + pollCosts*r.lastPoll
 }
 
-// fit takes how long the way took with some readings on it. A long time lowers the limit, and a short one can only raise it.
+// fit adjusts an uplink's limit to a ping that took some time with ahead readings of the backlog in front of it. It scales ahead to what
+// would just use the allowance. A ping that took too long can only lower the limit, and any other can only raise it.
 func (r *route) fit(u *uplink, ahead int, took time.Duration) {
 	allowed, growth := r.allowance(u), 2.0
 	if time.Since(u.overfullAt) < cautionSpan {
@@ -84,7 +87,8 @@ func (r *route) fit(u *uplink, ahead int, took time.Duration) {
 	r.uplinkLimit = u.limit
 }
 
-// pingIfDue is called before and after readings of a backlog are written.
+// pingIfDue times the path with a ping: behind the backlog if enough of that is untimed, or on an idle path if the idle time is not known.
+// It is called before and after readings of a backlog are written.
 func (r *route) pingIfDue(link *stationLink) {
 	u, stream := r.uplinkOf(link), link.stream
 	sent, ahead := u.sent, u.sent.old-u.arrived.old
@@ -117,7 +121,8 @@ func (r *route) noteLive(u *uplink, ahead int, took time.Duration) {
 	}
 }
 
-// noteArrival takes what a station has read. It sends more of a backlog, unless it is too soon for another look at what waits.
+// noteArrival records that the station has read everything up to the counts in sent. If that makes room it sends more of the backlog,
+// unless the waiting attempts were looked at too recently.
 func (r *route) noteArrival(u *uplink, sent tally) {
 	u.arrived = tally{max(u.arrived.live, sent.live), max(u.arrived.old, sent.old)}
 	if u.full && u.hasRoom() && time.Since(r.polledAt) >= pollCosts*r.lastPoll {

@@ -46,7 +46,8 @@ func (w *waitingList) lookAtAll(priority func(*attempt) int64, send func(*attemp
 	w.remove(send)
 }
 
-// look is like lookAtAll, but keeps the priorities. It passes over the attempts that pause, and those that are no smaller than one of their kind that could not go.
+// look is a cheaper lookAtAll, which keeps the priorities. It does not offer the attempts that are pausing. Once an attempt has been
+// refused, it does not offer those that go like it (see goesLike) and are at least as large, since they would be refused too.
 func (w *waitingList) look(now time.Time, priority func(*attempt) int64, send func(*attempt) bool) {
 	w.order(priority)
 	var refused []*attempt // the smallest of each kind

@@ -163,7 +163,8 @@ func (s *Sender) routeFor(c *city.City, stations []api.CityStation, i int) (urls
 	return urls
 }
 
-// beginRouting is called when the first writer has been reached. A large submission may still be waiting for the sender's own stations.
+// beginRouting is called when the first writer has been reached. From then on readings are divided among the writers' routes. So are the
+// unsent attempts that wait for the sender's own stations, since a large submission may be among them.
 func (s *Sender) beginRouting() {
 	s.places.Store(s.known)
 	now, waiting := time.Now(), s.own.waiting.attempts

@@ -43,7 +43,7 @@ type bin struct {
 	observed     float64 // by all queries
 }
 
-// load is safe for concurrent use.
+// load reads a bin's rows back from the spool, and removes the repeats. It is safe for concurrent use.
 func (im *Importer) load(start int64) (*bin, error) {
 	h := im.bins[start]
 	b := &bin{start: start, noRows: h == nil, observed: im.observedAnywhere(h)}
@@ -115,6 +115,7 @@ func (b *bin) take(rows []reading.Reading, seconds int) {
 	}
 }
 
+// lacks scores how much a row leaves unsaid of its heading, class and tag. Of two copies, the one with the lower score is kept.
 func lacks(r *reading.Reading) (n int) {
 	for _, lacking := range []bool{r.Attributes.Heading() == reading.NoHeading, r.Attributes.Class() == unknownClass, r.Attributes.Class() == reading.Other, r.Tag == reading.NoTag} {
 		if lacking {
@@ -124,7 +125,8 @@ func lacks(r *reading.Reading) (n int) {
 	return n
 }
 
-// sortedByBucket returns a sorted copy of some items, whose buckets are in their order. It takes linear time if few share a bucket.
+// sortedByBucket is a bucket sort, and returns a sorted copy of the items. bucketOf must agree with compare: an item in a lower bucket
+// sorts first. It takes linear time if few items share a bucket.
 func sortedByBucket[T any](items []T, buckets int, bucketOf func(T) int, compare func(a, b T) int) []T {
 	next, sorted := make([]int32, buckets+1), make([]T, len(items))
 	for _, item := range items {
@@ -148,7 +150,7 @@ func sortedByBucket[T any](items []T, buckets int, bucketOf func(T) int, compare
 	return sorted
 }
 
-// inOrderOfTime returns the indexes of the readings.
+// inOrderOfTime returns the indexes of the bin's readings, sorted by the readings' times.
 func (b *bin) inOrderOfTime(binMS int64) []int32 {
 	indexes := make([]int32, len(b.readings))
 	for i := range indexes {

@@ -12,11 +12,15 @@ import (
 	"github.com/gridline/gridline/internal/readfile"
 )
 
-// enoughRows show what is wrong with a whole column.
+// Before anything is sent, the rows' columns are checked against the vehicles' ways: the paths that their successive positions trace. A way
+// shows how fast and in which direction a vehicle really went. So it exposes speeds in a wrong unit, headings in radians, and zeros that
+// stand for no value, any of which would be stored as plausible but wrong history.
+
+// enoughRows is how many rows suffice to show that a whole column is wrong.
 const enoughRows = 100_000
 
-// A file is judged by itself, since the good ones beside it would hide what is wrong with it.
-// Its sample is its first rows by vehicle and time, which are whole ways in whatever order they come.
+// A file collects the evidence of one input file. Each is judged by itself, since good files beside it would hide what is wrong with it.
+// Its sample is the rows that sort first by vehicle and time, so it has whole ways of some vehicles, however the file is ordered.
 type file struct {
 	mu sync.Mutex
 	evidence
@@ -70,7 +74,8 @@ func (f *file) End() {
 	f.units.Forget()
 }
 
-// checkRows refuses columns that the vehicles' ways contradict, in any one file or in all together, and leaves out single vehicles whose speeds they do.
+// checkRows refuses the import if the vehicles' ways contradict a column, in any one file or in all together. If they contradict the speeds
+// of only some vehicles, it leaves out those vehicles' rows. Last, it thins the rows if ThinTo is set.
 func (im *Importer) checkRows() error {
 	all, err := im.evidenceOfAll()
 	if err != nil {
@@ -113,7 +118,8 @@ func (im *Importer) check(e *evidence) error {
 	return e.checkUnit()
 }
 
-// evidenceOfAll shows what files that are too small to tell have in common. It stops early if nothing is in doubt.
+// evidenceOfAll gathers the evidence of all files together, which shows a fault that is common to files too small to be judged alone. It
+// stops early once nothing is in doubt.
 func (im *Importer) evidenceOfAll() (*evidence, error) {
 	all := &evidence{variety: im.variety}
 	for _, start := range slices.Sorted(maps.Keys(im.bins)) {

@@ -15,7 +15,12 @@ import (
 	"github.com/gridline/gridline/internal/history"
 )
 
-// earlier returns the manifests of the queries' bins from one start to another of the same day, by start.
+// This file decides what the files mean for earlier imports of the same bins, by comparing fingerprints. To keep a part that the files
+// correct would count its readings twice, and to replace a part that they only overlap would lose readings. So checkEarlier first looks at
+// all bins, and refuses files whose meaning is unclear. Then compare decides for each part as its bin is sent.
+
+// earlier returns the distinct manifests of the target's bins, by start, from the first of starts through the last. The starts must be of
+// one day. It returns none under Cover, when all earlier imports are replaced.
 func (t *target) earlier(ctx context.Context, starts []int64) (map[int64][]api.Manifest, error) {
 	if t.covers() {
 		return nil, nil
@@ -49,17 +54,17 @@ func remade(m *api.Manifest, archived map[int64][]api.Manifest) bool {
 	return m.Name == history.FromArchive && len(archived[m.StartMS]) > 0
 }
 
-// A comparison is what a bin's readings do to the parts that it has from earlier imports.
-// A part of which they have every report is replaced. Any other stays, and they add what it lacks.
+// A comparison is what the files' readings of a bin do to the parts that the bin has from earlier imports. A part is replaced if the files
+// have every one of its reports. Any other part stays, and the files add only the readings that it lacks.
 type comparison struct {
-	parts      []fingerprints
-	lacked     []fingerprints // of each part
-	contradict []int          // of each part that stays, how many readings they have with another speed or position
-	keep       []int
-	repeats    fingerprints // of the readings in the parts that stay
-	unread     fingerprints // a made-up one for each part that stays, and has only unreadable rows
-	same       int          // how many were imported before, just as they are
-	corrected  int          // and how many replace a different one
+	parts      []fingerprints // of each part, all that it has
+	lacked     []fingerprints // of each part, those that the files lack
+	contradict []int          // of each part that stays, how many of its readings the files have with another speed or position
+	keep       []int          // the indexes of the parts that stay
+	repeats    fingerprints   // of the readings in the parts that stay
+	unread     fingerprints   // a made-up one for each part that stays, and has only unreadable rows
+	same       int            // how many of the files' readings were imported before, just as they are
+	corrected  int            // and how many replace a different one
 }
 
 // compare is match, but refuses readings that contradict a part that stays.
@@ -71,6 +76,8 @@ func (t *target) compare(ctx context.Context, b *bin, m *api.Manifest) (comparis
 	return c, err
 }
 
+// contradiction returns the error for readings that differ from those of a part that stays, or nil if there are none. Such readings can
+// neither be added, which would count them twice, nor replace the part, which has others too.
 func (t *target) contradiction(readings int, startMS int64) error {
 	if readings == 0 {
 		return nil
@@ -79,6 +86,8 @@ func (t *target) contradiction(readings int, startMS int64) error {
 		"import the corrected files of that time together, or give --covers with the period of which these have all the readings", readings, t.show(startMS))
 }
 
+// match compares the files' readings of a bin with each part of one of the bin's manifests. It fails if the manifest does not say which
+// readings the bin has.
 func (t *target) match(ctx context.Context, b *bin, m *api.Manifest) (c comparison, _ error) {
 	if m.Name == history.FromArchive {
 		return c, fmt.Errorf("a query has its bin of %s from the archive, so it can be added to only if that was imported, and these readings go there too: "+
@@ -135,7 +144,8 @@ func (t *target) match(ctx context.Context, b *bin, m *api.Manifest) (c comparis
 	return c, nil
 }
 
-// unreadableRows returns how many one of a manifest's parts has at least. A part with no fingerprints may also have had nothing but repeats of another.
+// unreadableRows returns how many unreadable rows part i of a manifest had, at least. If the part does not state that, it is taken to have
+// had one if it is the only part and has no fingerprints. Beside other parts, it may instead have had nothing but repeats of them.
 func unreadableRows(m *api.Manifest, i int) int {
 	if part := &m.Parts[i]; part.Unreadable != nil {
 		return int(*part.Unreadable)
@@ -157,8 +167,8 @@ const (
 // An overlap is how the files compare with one earlier import.
 type overlap struct {
 	rows          int // of the earlier import
-	inSameBins    int
-	lacked        int // readings from between the files' first and last
+	inSameBins    int // summed over the bins: the lesser of its readings and the files'
+	lacked        int // its readings that the files lack, from between the files' first and last
 	firstLackedMS int64
 	overUnread    int  // readings of the files in bins where it had only unreadable rows
 	unreadBins    int  // the number of such bins, unless the import's rows are known to be far fewer
@@ -169,6 +179,8 @@ type overlap struct {
 	contradiction   error   // one example of a contradiction
 }
 
+// kinship tells true matches from collisions of the fingerprints' short hashes. A count is put down to chance if it is within about six
+// standard deviations of the number of collisions to be expected.
 func (o *overlap) kinship() kinship {
 	byChance := float64(o.shared) / (1 << (sameReport - samePosition))
 	switch {
@@ -180,7 +192,8 @@ func (o *overlap) kinship() kinship {
 	return sameVehicles
 }
 
-// judge refuses files that may either replace an earlier import or add to it, unless it has been said which.
+// judge returns an error if the files might either replace an earlier import or add to it, and the user has not said which, or if they
+// contradict it.
 func (t *target) judge(o *overlap) error {
 	const choice = "If the files replace it, give --covers with their period; if they are further readings, give --add"
 	switch kin := o.kinship(); {
@@ -228,7 +241,7 @@ func (t *target) checkEarlier(ctx context.Context, starts []int64) error {
 	return nil
 }
 
-// addOverlaps takes the manifests of one bin.
+// addOverlaps compares the files with the manifests of one bin, and adds the findings to overlaps, which is by the earlier import's id.
 func (t *target) addOverlaps(ctx context.Context, overlaps map[uint64]*overlap, manifests []api.Manifest) error {
 	if len(manifests) == 0 {
 		return nil

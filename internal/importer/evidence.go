@@ -12,12 +12,12 @@ import (
 	"github.com/gridline/gridline/internal/readfile"
 )
 
-// variety is what any of some rows has.
+// A variety records which kinds of speeds and headings occur in some rows.
 type variety struct {
 	hasHeadings      bool
 	moves            bool // a speed other than 0
 	standing, moving headingCounts
-	tilts, turns     bool // a heading other than 0; one over 6, which none has in radians
+	tilts, turns     bool // tilts: a heading other than 0. turns: a heading over 6, which cannot be in radians.
 }
 
 // headingCounts counts the rows that have a heading, and the rows whose heading is 0.
@@ -50,10 +50,10 @@ type evidence struct {
 	variety
 	rows int
 
-	// Rows with the vehicle and time of another.
+	// Rows with the vehicle and time of another row: at another position, or at the same one and standing or moving.
 	elsewhere, standingRepeats, movingRepeats int
 
-	drives, northward int
+	drives, northward int // steps between two rows in which a vehicle drove; and those of them that went north
 
 	units                    track.Units
 	plausibleRows, wrongRows int // by the verdict on their vehicle
@@ -63,7 +63,7 @@ func byVehicleAndTime(a, b reading.Reading) int {
 	return cmp.Or(cmp.Compare(a.Vehicle, b.Vehicle), cmp.Compare(a.Time, b.Time), cmp.Compare(a.Position.X, b.Position.X), cmp.Compare(a.Position.Y, b.Position.Y))
 }
 
-// add sorts the rows.
+// add gathers the evidence of some rows. It sorts them in place, by vehicle and time.
 func (e *evidence) add(rows []reading.Reading) {
 	slices.SortFunc(rows, byVehicleAndTime)
 	e.rows += len(rows)
@@ -123,7 +123,8 @@ func travel(rows []reading.Reading) bool {
 	return legs >= enough
 }
 
-// checkZeros holds speeds that are all 0 against the vehicles' ways, since exports fill a field that they lack with zeros.
+// checkZeros refuses speeds that are all 0 although the vehicles' ways show them driving, since exports fill a field that they lack with
+// zeros.
 func (e *evidence) checkZeros() error {
 	if e.moves || e.drives < track.TellingDrives {
 		return nil
@@ -131,7 +132,8 @@ func (e *evidence) checkZeros() error {
 	return errors.New("every speed is 0 although the vehicles drive: name the right column with --columns speed=NAME")
 }
 
-// inRadians reports whether the headings seem to be, which would leave every road empty that does not run north.
+// inRadians reports whether the headings seem to be in radians: none is over 6, although most driving is not northwards. Read as degrees,
+// they would leave every road empty that does not run north.
 func (e *evidence) inRadians() bool {
 	return e.tilts && !e.turns && e.drives >= track.TellingDrives && 2*e.northward < e.drives
 }

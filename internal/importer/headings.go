@@ -7,7 +7,8 @@ import (
 	"github.com/gridline/gridline/internal/readfile"
 )
 
-// fillHeadings takes a bin's readings in some order, and returns how many have got a heading.
+// fillHeadings fills in the headings of a bin's readings from their vehicles' earlier rows, and returns how many got one. order has the
+// readings' indexes in order of time.
 func (im *Importer) fillHeadings(b *bin, order []int32) (filled int) {
 	ordered, indexes := make([]reading.Reading, 0, len(order)), make([]int32, 0, len(order))
 	for _, i := range order {
@@ -73,6 +74,7 @@ func (w *zeroWatch) note(r *reading.Reading, hasWays bool) {
 	w.vehicles[r.Vehicle] = run
 }
 
+// hasFalseZero reports whether some vehicle has been seen to write a heading of 0 that does not mean north.
 func (w *zeroWatch) hasFalseZero() bool {
 	const tellingStops = 3
 	for _, run := range w.vehicles {

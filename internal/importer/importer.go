@@ -7,6 +7,15 @@
 // or that lacks a field by which a query filters, lowers the observed share of every bin in which it might have counted.
 //
 // The store keeps a fingerprint of each imported reading. So files may overlap, or come twice, and each reading still counts once.
+//
+// The package's own words:
+//   - A report is a vehicle and a time. Two rows are of the same report even if their positions or speeds differ.
+//   - A target is one destination of the readings: the ordinary queries together, one query on a road network, or the archive.
+//   - A part is what one import gave to one bin. A bin's manifest lists its parts, so that a later import can keep or replace each.
+//   - A note is a blob in the store, which holds the fingerprints and rows of parts.
+//   - The body is the time that the files are taken to cover. Strays are the few rows before or after it, as from a wrong clock.
+//   - A fragment is a bin that is known to lack some readings of its time.
+//   - A kinship says whether an earlier import was of the same vehicles as the files.
 package importer
 
 import (
@@ -104,9 +113,10 @@ func (im *Importer) Cover(from, to time.Time) {
 	im.toMS = min(to.UnixMilli(), im.endMS) / im.binMS * im.binMS
 }
 
+// covers reports whether Cover was called, so that the files replace all earlier imports in their span.
 func (im *Importer) covers() bool { return im.fromMS != 0 }
 
-// Sink takes the files. Its Progress is left to the caller.
+// Sink returns the sink into which package readfile is to read the files. The caller may set its Progress.
 func (im *Importer) Sink() readfile.Sink {
 	return readfile.Sink{Exclude: im.exclude, Take: im.add, Watch: im.watch}
 }
@@ -163,6 +173,7 @@ func (im *Importer) add(rows []readfile.Row) error {
 	return im.spool.saveIfFull()
 }
 
+// addUnreadable notes an unreadable row in the bin of a time that it may have had, to lower that bin's observed share.
 func (im *Importer) addUnreadable(r *readfile.Row, ms int64) {
 	if im.excludeTime(ms) != "" {
 		return
@@ -197,7 +208,7 @@ func readingOf(row *readfile.Row) reading.Reading {
 // Usable reports whether any row has been added that could be read.
 func (im *Importer) Usable() bool { return im.usable > 0 }
 
-// answerable returns the queries whose fields the files have, and notes the others.
+// answerable returns the queries that filter only by fields which the files have. It lists the others in the result.
 func (im *Importer) answerable() (queries []*view.Query) {
 	for _, q := range im.queries {
 		switch {

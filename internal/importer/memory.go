@@ -49,7 +49,7 @@ func (im *Importer) measureCounts() error {
 
 const squares = 128 // along each side of a city
 
-// A density has, for each corner of a square, how many rows lie to the south-west of it.
+// A density is a summed-area table over the city: for each corner of a square, how many rows lie to the south-west of it.
 type density struct {
 	city grid.Box
 	sums [squares + 1][squares + 1]int

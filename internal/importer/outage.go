@@ -7,8 +7,9 @@ import (
 	"strings"
 )
 
-// withoutOutages looks for pauses that would be imported as empty roads, although the files' other days have traffic in the same hours. Given the start
-// of each bin to import, it refuses such pauses. An import of additional readings cannot cover a period, so its pauses are left as they are.
+// withoutOutages takes the starts of the bins to import, and looks for pauses in the rows during hours in which the files' other days have
+// traffic. Such a pause is probably an outage of the feed, and must not be imported as empty roads. So it is an error or, with Additional,
+// its bins are left out of the result. Under Cover the user has vouched for the pauses, and they stay.
 func (im *Importer) withoutOutages(starts []int64) ([]int64, error) {
 	const tellingHours = 3 // A Sunday's service may begin that much later.
 	busy := map[int64]bool{}

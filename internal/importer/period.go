@@ -39,7 +39,7 @@ func (im *Importer) stray(start int64) bool {
 	return !im.covers() && (start < im.bodyFromMS || start > im.bodyLastMS)
 }
 
-// findBody finds that time, given the ascending starts of the bins that have rows.
+// findBody sets the first and last bin of the time that the files cover, given the ascending starts of the bins that have rows.
 func (im *Importer) findBody(starts []int64) {
 	if len(starts) > 0 {
 		backward := slices.Clone(starts)
@@ -62,8 +62,9 @@ func (im *Importer) rowsOfDays(starts []int64) (ofDays []int) {
 
 func apart(a, b int64) int64 { return max(a-b, b-a) }
 
-// afterStrays takes bins from one end inwards, and returns the first of the body. The rows before it are few, in all and on each day, and something
-// sets them apart: a pause of an hour, or a pause or midnight and then a bin with ten times as many as any of theirs. A quiet night has none of those.
+// afterStrays takes the starts of bins from one end of the files inwards, and returns the first that belongs to the body. Rows before it
+// are strays only if they are few, in all and on each day, and something sets them apart: a pause of over an hour, or a pause or midnight
+// and then a bin with ten times as many rows as any of theirs. A quiet night has none of those, so it stays in the body.
 func (im *Importer) afterStrays(starts []int64) int64 {
 	const jump = 10
 	ofDays := im.rowsOfDays(starts)

@@ -48,7 +48,8 @@ func (t *target) sendInPieces(ctx context.Context, updates []update) (map[string
 	return s.recorded, s.others.Wait()
 }
 
-// send halves a piece until it fits in a request and in the gateway. That serves different times side by side.
+// send imports a piece, and halves it for as long as it is too large for a request, or the gateway says that it is. Halves that are of
+// different times may be sent in parallel.
 func (s *pieceSender) send(ctx context.Context, p piece) error {
 	if batch, bytes := s.pack(p); p.rows() == 1 || bytes <= requestBytes && p.rows() <= cmp.Or(s.mostRows.Load(), history.MaxBatchRows) {
 		reply, err := s.cluster.Import(ctx, batch)

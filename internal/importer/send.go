@@ -91,6 +91,7 @@ func (im *Importer) Send(ctx context.Context, to Cluster, progress func(share fl
 	return im.result, err
 }
 
+// sendAll imports the bins in batches, several at a time, while it bounds the rows that are in memory.
 func (im *Importer) sendAll(ctx context.Context, starts []int64, targets []*target, progress func(share float64)) error {
 	const mostRows = 4 << 20        // in the batches that are under way, unless one has more
 	const bytesOfRow = 2 * rowBytes // with its fingerprint and copies
@@ -124,6 +125,8 @@ func (im *Importer) sendAll(ctx context.Context, starts []int64, targets []*targ
 	return cmp.Or(all.Wait(), ctx.Err())
 }
 
+// targets returns a target for each query on a network, then one for all other queries, and then the archive's. They share one limit on
+// requests.
 func (im *Importer) targets(ctx context.Context, to Cluster) (targets []*target, _ error) {
 	all := im.answerable()
 	im.queries = slices.DeleteFunc(slices.Clone(all), func(q *view.Query) bool { return q.Network != "" })
@@ -198,12 +201,14 @@ func (l *limited) Import(ctx context.Context, b *api.Batch) (api.ImportResult, e
 	return l.Cluster.Import(ctx, b)
 }
 
-// A batch is some bins of one day. Vehicles keep their headings from bin to bin, so for that step the batches take turns.
+// A batch is some bins of one day. Batches run in parallel, except while missing headings are filled in: a vehicle keeps its heading from
+// bin to bin, so the batches do that in order of time.
 type batch struct {
 	starts       []int64
-	turn, headed chan struct{} // are closed when the batch before has had its turn, and this one; the first has no turn to wait for
+	turn, headed chan struct{} // headed is closed when this batch has its headings. turn is the previous batch's headed, or nil.
 }
 
+// run loads a batch's bins, fills in their headings, and sends them to every target.
 func (im *Importer) run(ctx context.Context, batch *batch, targets []*target) (err error) {
 	bins, repeats, conflicts, kept := make([]*bin, len(batch.starts)), 0, 0, 0
 	for i, start := range batch.starts {
@@ -227,7 +232,8 @@ func (im *Importer) run(ctx context.Context, batch *batch, targets []*target) (e
 	return err
 }
 
-// completeHeadings returns how many readings have got one.
+// completeHeadings waits for the batch's turn, and then fills in headings from the vehicles' earlier rows. It returns how many readings got
+// one.
 func (im *Importer) completeHeadings(ctx context.Context, batch *batch, bins []*bin) (kept int, _ error) {
 	orders := make([][]int32, len(bins))
 	for i, b := range bins {
@@ -266,7 +272,8 @@ func (im *Importer) batches(starts []int64) (batches [][]int64) {
 	return batches
 }
 
-// sendUntilTaken makes a batch again whenever another import has changed its bins meanwhile.
+// sendUntilTaken sends a batch under optimistic concurrency. If another import has changed its bins since their manifests were read, the
+// cluster refuses it, and it is made again from the new manifests.
 func (t *target) sendUntilTaken(ctx context.Context, starts []int64, bins []*bin) error {
 	const mostTries = 20
 	for tries := 1; ; tries++ {

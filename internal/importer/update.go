@@ -20,7 +20,8 @@ type part struct {
 	fragment           bool
 }
 
-// An update is a bin's part, and what takes its place where earlier parts stay.
+// An update is the plan for importing one bin into a target. own is the part made of all the files' readings of the bin. merges has an
+// entry for each earlier manifest of the bin, which says what to store where that manifest applies.
 type update struct {
 	*bin
 	own             *part
@@ -108,11 +109,13 @@ func (t *target) newUpdate(ctx context.Context, b *bin, earlier, beside map[int6
 	return u, nil
 }
 
+// others returns what the earlier parts have and the files lack, with the made-up fingerprints of parts that had only unreadable rows.
 func (c *comparison) others() fingerprints {
 	return slices.Sorted(slices.Values(append(slices.Concat(c.lacked...), c.unread...)))
 }
 
-// countArchived has an update count all that the archive's bin will have.
+// countArchived makes the update's own part from all that the archive's bin will have: the files' readings, and the rows of the archive's
+// parts that stay. So a query that missed an earlier import gets those readings too.
 func (t *target) countArchived(ctx context.Context, u *update, m *api.Manifest, c *comparison) (err error) {
 	all, unreadable := u.without(c.repeats), 0
 	for _, i := range c.keep {

@@ -79,7 +79,8 @@ func (im *Importer) leaveOutWrongUnits(exceptions map[vehicleSpan]bool, mostAreW
 	return nil
 }
 
-// judgeVehicles goes through all the rows in order of time.
+// judgeVehicles follows every vehicle through all the rows in order of time, to find those whose speeds or headings contradict their ways.
+// mostAreWrong is the verdict on the unit of all vehicles together.
 func (im *Importer) judgeVehicles(mostAreWrong bool) (found findings, _ error) {
 	const mostRows = 1 << 20 // that are in memory, unless one bin has more
 	starts, judges := slices.Sorted(maps.Keys(im.bins)), make([]judge, judgesAtOnce)
@@ -132,7 +133,7 @@ func (im *Importer) rowsInOrderOfTime(start int64) ([]reading.Reading, error) {
 
 func byTime(a, b reading.Reading) int { return cmp.Compare(a.Time, b.Time) }
 
-// take judges those rows of a bin whose vehicles fall to one of some shares.
+// take judges those rows of a bin that are this judge's. Vehicles are divided among the judges by a multiplicative hash of their ids.
 func (j *judge) take(start int64, rows []reading.Reading, share, shares uint64, mostAreWrong bool) {
 	const golden = 0x9e3779b97f4a7c15
 	j.units.Expire(start)

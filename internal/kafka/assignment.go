@@ -28,7 +28,8 @@ func (q quality) with(good, bad int, now time.Time) quality {
 	return quality{kept*q.all + added, kept*q.bad + float64(bad), now}
 }
 
-// isPoor reports whether a tenth are bad. Fewer may be strays, which must not mark a quiet topic for good.
+// isPoor reports whether at least a tenth of the recent readings are bad, counting no fewer than recentReadings in all. So a few bad
+// messages cannot mark a quiet topic as poor for good.
 func (q quality) isPoor() bool { return 10*q.bad >= max(q.all, recentReadings) }
 
 // progress is how far the live reader has come in one partition.
@@ -82,7 +83,8 @@ func (a *assignment) noteReadings(topic string, good, bad int, now time.Time) {
 	a.quality[topic] = a.quality[topic].with(good, bad, now)
 }
 
-// keepsUp takes a partition's present end, and reports whether the live reader has read its way to an earlier one.
+// keepsUp is called at each look with a partition's present end, and reports whether its lease may be renewed. That needs the live reader
+// to have reached the end that an earlier look found, without passing over any messages, and the topic not to be poor.
 func (a *assignment) keepsUp(of topicPartition, end int64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -33,7 +33,7 @@ type backlog struct {
 	ranges map[*ledger][]offsetRange // in order, and apart
 }
 
-// add takes over the holds of some ranges.
+// add puts some ranges in the backlog, which takes over their holds.
 func (b *backlog) add(ranges ...offsetRange) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -113,7 +113,7 @@ func (p *pass) hasReadAll() bool { return p.next >= p.ranges[len(p.ranges)-1].un
 
 func (p *pass) isDone() bool { return p.hasReadAll() && len(p.open) == 0 || p.ledger.isRevoked() }
 
-// A task is what a replayer reads. Each has one of its own, so that none holds up another.
+// A task says which ranges a replayer reads. Each task has its own replayer, so that none holds up another.
 type task int
 
 const (
@@ -217,7 +217,8 @@ func (r *replayer) assign() {
 	r.consumer.AddConsumePartitions(begun)
 }
 
-// takeSkipped gives the next piece to each partition that has none, or whose pass only waits for a transaction to end.
+// takeSkipped gives up the skipped ranges in which nothing can be saved any more. It then queues the next piece of a skipped range for each
+// partition that has no pass, or whose pass only waits for a transaction to end.
 func (r *replayer) takeSkipped(now time.Time) {
 	r.Tally.add(TooOld, r.skipped.giveUp(now.Add(-r.Stations.Schedule().Longest()-settleWithin)))
 	r.backlog.add(r.skipped.takePieces(func(of topicPartition) bool {

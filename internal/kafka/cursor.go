@@ -44,7 +44,8 @@ func (t *transaction) includes(record *kgo.Record) bool {
 	return t.producer == record.ProducerID && t.first.Offset <= record.Offset
 }
 
-// passCompacted moves over the messages that are missing before a fetch, if compaction took them. It leaves the markers of transactions.
+// passCompacted moves the cursor over a gap before a fetch, if compaction made the gap and not retention. Compaction leaves the markers of
+// transactions in the log, so the open transactions can stay open. After any other gap, take drops them.
 func (p *cursor) passCompacted(fetch kgo.FetchPartition) {
 	if fetch.LogStartOffset <= p.next {
 		p.next = max(p.next, fetch.Records[0].Offset)
@@ -93,7 +94,9 @@ func (p *cursor) holdBack(record *kgo.Record, readings []reading.Reading) {
 	}
 }
 
-// end takes a transaction's marker. It returns the readings that are committed by it, and makes the range begin no later than they do.
+// end handles a transaction's commit or abort marker. After a commit it returns the readings that were held back, and extends read back to
+// the transaction's first message, so that they are read again if they cannot be settled. A transaction that was too large to keep is put
+// in reread instead.
 func (p *cursor) end(marker *kgo.Record, read *offsetRange) (committed []reading.Reading) {
 	var key kmsg.ControlRecordKey
 	commits := key.ReadFrom(marker.Key) == nil && key.Type == kmsg.ControlRecordKeyTypeCommit
@@ -125,6 +128,7 @@ func (p *cursor) jumpTo(offset int64) offsetRange {
 	return p.moveTo(kgo.EpochOffset{Epoch: -1, Offset: offset})
 }
 
+// moveTo is jumpTo for an offset whose leader epoch may be known. The range takes over the cursor's old hold.
 func (p *cursor) moveTo(to kgo.EpochOffset) offsetRange {
 	left := offsetRange{p.at, to.Offset}
 	for _, t := range p.open {

@@ -19,8 +19,8 @@ const (
 	firstLookBack, lookBackFactor, lastLookBack = 1 << 8, 16, 1 << 20
 )
 
-// fillHeadings takes what a reader has read, also the readings that are too old to be sent.
-// Each reader follows the vehicles by itself, since each is at another time. The others share what they find with the live one.
+// fillHeadings fills in the headings of a batch's readings from their vehicles' earlier ones. It learns also from the readings that are not
+// sent. Each reader follows the vehicles by itself, since each is at another time. The replayers share what they find with the live reader.
 func (s *Source) fillHeadings(r *reader, b batch) {
 	now := time.Now().UnixMilli()
 	for _, readings := range [][]reading.Reading{b.unsent, b.readings} {

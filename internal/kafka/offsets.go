@@ -139,7 +139,7 @@ func (ls *ledgers) revoke(which func(topicPartition) bool) {
 	}
 }
 
-// settledSince returns how far those partitions are settled for which that differs from what was committed.
+// settledSince returns the offsets to commit: each partition's lowest hold, where that differs from what was last committed.
 func (ls *ledgers) settledSince(committed offsets) offsets {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()

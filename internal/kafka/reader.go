@@ -18,7 +18,7 @@ import (
 type reader struct {
 	consumer  *kgo.Client
 	unsettled atomic.Int64       // readings
-	waiting   waiting            // the unsettled ones again
+	waiting   waiting            // the same readings, counted by home
 	forget    func(topic string) // is called when the consumer has forgotten a topic that was deleted
 	headings  *track.Filler
 	thinner   track.Thinner
@@ -29,7 +29,7 @@ type reader struct {
 // A batch is what one poll returned.
 type batch struct {
 	readings []reading.Reading
-	unsent   []reading.Reading // They only tell of headings.
+	unsent   []reading.Reading // too old to be sent now, and kept only to learn the vehicles' headings
 	ranges   []offsetRange
 }
 
@@ -85,7 +85,8 @@ func (r *reader) decode(fetches kgo.Fetches, prepare func(kgo.FetchTopicPartitio
 	return b
 }
 
-// settle sends a batch in the background, for a grace and settleWithin more. If some of it could then still be saved, it joins the backlog.
+// settle sends a batch in the background, and keeps trying for grace plus settleWithin. It then releases the batch's ranges, which lets
+// their offsets be committed. But if some reading is unsettled and could still be saved, the ranges join the backlog, to be read again.
 func (s *Source) settle(ctx context.Context, r *reader, b batch, grace time.Duration, fail func(error)) {
 	if len(b.ranges) == 0 {
 		return

@@ -10,6 +10,17 @@
 // of offsets. An outage of any length therefore takes no more memory than a short one.
 //
 // The messages' timestamps say only which part of a backlog to read first. No message is given up unread while a reading in it could be saved.
+//
+// The package's own words:
+//   - A reading is live until its second is sealed. It is settled once it needs no more sending.
+//   - A hold keeps a partition's committed offset from passing some unfinished work. A ledger is all the holds of one partition. (These are
+//     not the holds that keep frames on stations.)
+//   - A range is some consecutive messages of a partition, with a hold at the first. Whoever is given a range must release that hold or
+//     pass it on.
+//   - A replayer is a reader of ranges, outside the consumer group, and a pass is its way through the ranges of one partition. There are
+//     three replayers: for the backlog, for the stalled ranges and for the skipped ones.
+//   - A stalled range has readings for a group of stations that does not answer. A skipped range seems too old to be saved.
+//   - A look asks the brokers where the partitions end, to tell whether the source keeps up and may renew its leases.
 package kafka
 
 import (
@@ -224,7 +235,9 @@ func (s *Source) read(ctx context.Context, fetches kgo.Fetches) batch {
 	return b
 }
 
-// readPartition decodes a fetch, and decides which of its readings are to be sent now.
+// readPartition decodes the live reader's fetch of one partition, and decides which of its readings are to be sent now. If the reader is
+// behind, it also moves the cursor ahead: messages that seem too old to be saved become a skipped range, and in a city with a late_s those
+// that are no longer live go to the backlog.
 func (s *Source) readPartition(ctx context.Context, c *cursor, fetch kgo.FetchPartition) part {
 	c.passCompacted(fetch)
 	readings, read := s.takeLive(c, fetch.Records)
@@ -291,8 +304,8 @@ func (s *Source) noteProgress(c *cursor, fetchedTo, end int64, allTooOld bool) {
 	s.assigned.reach(c.ledger.topicPartition, reached, allTooOld || c.next != fetchedTo)
 }
 
-// firstSince asks the broker for the first message whose timestamp is not before a time, and returns end if there is none.
-// If the broker does not say, the result is 0.
+// firstSince asks the broker for the offset of the first message whose timestamp is not before a time, and returns end if there is none. If
+// the broker does not say, the result is 0.
 func (s *Source) firstSince(ctx context.Context, in topicPartition, millis, end int64) int64 {
 	ctx, cancel := context.WithTimeout(ctx, brokerTimeout)
 	defer cancel()

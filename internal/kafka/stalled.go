@@ -12,8 +12,8 @@ import (
 // maxStalled is how many readings of the backlog may be unsettled, including readings that wait for a group that is down.
 const maxStalled = 4 * maxReplaying
 
-// A stalledBacklog is what the backlog's reader has passed over since some homes did not answer. Another reader sends those homes'
-// readings, so that a group which stays down does not make everybody else's too late.
+// A stalledBacklog is the ranges in which a replayer has left out the readings of homes that did not answer. The replayer with the task
+// readsStalled reads them again and sends those homes' readings, so that a group which stays down does not make everybody else's too late.
 type stalledBacklog struct {
 	backlog
 	until sync.Map // by homeIn, the end of the last range that was passed over
@@ -24,7 +24,8 @@ type homeIn struct {
 	ledger *ledger
 }
 
-// hasRoom reports whether a replayer may read on.
+// hasRoom reports whether a replayer has few enough unsettled readings to read on. Readings that wait for stalled homes do not count, up to
+// maxStalled in all, except for the replayer whose task they are.
 func (r *replayer) hasRoom(now time.Time) bool {
 	unsettled := r.unsettled.Load()
 	if r.task != readsStalled && unsettled < maxStalled {
@@ -34,7 +35,9 @@ func (r *replayer) hasRoom(now time.Time) bool {
 	return unsettled < maxReplaying
 }
 
-// ownShare returns the readings of a batch that this replayer is to send, and leaves the rest to the other.
+// ownShare returns the readings of a batch that this replayer is to send. The replayer of stalled ranges leaves out the homes for which
+// nothing was passed over there. Another replayer that has too many unsettled readings leaves out the stalled homes, and adds the batch's
+// ranges to the stalledBacklog.
 func (r *replayer) ownShare(b batch, now time.Time) []reading.Reading {
 	var others map[city.StationID]bool
 	if r.task == readsStalled {
@@ -52,6 +55,7 @@ func (r *replayer) ownShare(b batch, now time.Time) []reading.Reading {
 	})
 }
 
+// leave records that some homes' readings in the ranges were passed over, and queues the ranges with holds of their own.
 func (s *stalledBacklog) leave(ranges []offsetRange, homes map[city.StationID]bool) {
 	if len(homes) == 0 {
 		return
@@ -71,6 +75,7 @@ func (s *stalledBacklog) end(home city.StationID, in offsetRange) int64 {
 	return until
 }
 
+// homesDoneWith says for each home whether the ranges lie wholly after all that was passed over for it.
 func (s *stalledBacklog) homesDoneWith(ranges []offsetRange, c *city.City) map[city.StationID]bool {
 	done := map[city.StationID]bool{}
 	for _, station := range c.Stations {

@@ -82,6 +82,7 @@ func (s *Stations) oldestUseful() int64 {
 	return s.savableAt(time.Now().Add(-clockMargin))
 }
 
+// savableAt returns the time, in Unix milliseconds, of the oldest reading that could still be saved if it were sent at t.
 func (s *Stations) savableAt(t time.Time) int64 {
 	times := s.Schedule()
 	return (times.Open(t.UnixMilli()) - times.Late()).Millis()
@@ -93,6 +94,7 @@ func (s *Stations) Close() {
 	s.sender.Close()
 }
 
+// homeOf returns the shard of a reading's position, which this package calls its home, or false if that is outside the city.
 func (s *Stations) homeOf(r reading.Reading) (home city.StationID, inside bool) {
 	if !s.city.Grid.Box.Contains(r.Position) {
 		return 0, false
@@ -107,8 +109,9 @@ func (s *Stations) withoutOutside(readings []reading.Reading, tally *Tally) []re
 	return inside
 }
 
-// send returns when the readings are settled or ctx ends, and reports whether they are: each has a final status, or can no longer be saved.
-// Meanwhile it tells pending how many more of a home it has begun on or, negated, finished with. Its only error is that the token is refused.
+// send returns when the readings are settled or ctx ends, and reports whether they are settled: each has a final status, or can no longer
+// be saved. For each home it calls pending with the number of readings when it begins, and with minus that number when it has finished with
+// them. Its only error is that the token is refused.
 func (s *Stations) send(ctx context.Context, readings []reading.Reading, tally *Tally, pending func(city.StationID, int)) (settled bool, err error) {
 	byHome := map[city.StationID][]reading.Reading{}
 	for _, r := range readings {
