@@ -131,6 +131,11 @@ These are `--upkeep --routed` at 250,000 readings a second, with 100,000 segment
 
 The last change has a cost, which we did not measure. A resent batch is now split, so its shed readings are less often recognised, and `observed` is lower after an overload.
 
+**At full size on the quiet machine,** with the same seed, a74c8b84 missed none of 1,100,054 windows during the restarts, and none of 919,927 in the dark. Their p99s were 1,320 and 1,190 ms. All was saved, and none of 6,316 checked answers was wrong.
+The nodes took 8.2 cores and the senders 3.7. Acknowledgements had a p99 of 26 s, and the last row took 3.0 s. It is one run, with other changes too, and the host withheld 8 core-seconds against 153 in the void one. So it does not show how much the five changes did.
+
+**The aim of 25 bytes between zones is missed.** That run had 43. Each of the log, the frames' copies and the frames for the mergers must cross zones, for a zone's loss to be survived. [The journal on routing](routing.md#bytes-between-zones) has their shares, and what could be saved.
+
 **What is left.** A new writer makes its index of repeats again, and old readings are `unknown` meanwhile. A station with a slow disk loses the lead, and is tried again after 4 s, then 8, and so on. Each try costs two such indexes.
 On six machines with only the first three changes, four stations' logs fell behind in one run. One group then changed its writer five times in 44 s, and 23 M statuses were `unknown`, against 564 M `saved`.
 The benchmark's progress line stood still, and its senders ran out of memory. But it counts and frees a supplier's second only when the last reading is settled. The same may explain some of the first run's 24 GB, which we put down to the window.
