@@ -5,11 +5,110 @@ These are the runs that were made along the way, newest first. [docs/performance
 Latency is from a window's end until the subscriber holds the complete answer, and includes the 500 ms of grace. Cores and memory are those of all nodes together, with
 every copy. [benchmark.md](../docs/benchmark.md) explains the load and the checks, and [peers.md](../docs/peers.md) compares other systems.
 
+## What the runs of 0.10.0 showed
+
+They are in [docs/performance.md](../docs/performance.md). They took four new machines and two hours, while the code was still changing, so they are of four commits.
+
+- **We had taken `stadium`, `backhaul` and `streets` to be no worse, and all three were.** A seal waited 150 ms for a crowd that had left, which 5b522ba3 mended after these runs ([late hubs](late-hubs.md)). 3fd28ecf then made a street cheaper. `backhaul`'s cause was not looked for. None was run again on a quiet machine.
+- **`country` slipped** from 6.7 to 8.3 cores at f4194a36 to over 10, on another machine. The mergers have all of the rise.
+- **`depot` was to take 0.7 of 0.9.0's cores, and takes 1.1 to 1.4 of them,** with nearly twice the memory. The mergers take 3.0 to 3.3 cores against 2.3 to 2.7. 0.9.0 acknowledges a late reading only at the end of its grace here, hence its 100 s.
+- **`nation --upkeep --routed` collapsed at 018b6576,** and held with the same seed after [five mends](nation.md#a-backlog-that-did-not-end).
+- **Two runs of `overload` are void,** for readings unsaved outside the peak. We did not find out in which seconds.
+- **`crash` has a p99 of 660 ms** where 0.9.0 has 536 to 575. In each run the slow second was the same, the 35th, long after the kills. That may be `stadium`'s seal.
+- **Not run:** `cellular`, `field`, `relays`, `centre`, `vehicles`, `town`, `depot --routed`, late feeds with a grace of 150 ms, the baseline, and 0.9.0's `feeds`, `overload` and `country`.
+
+## Every load at f4194a36
+
+Three new virtual machines with 32 AMD EPYC cores, alternating with 0.7.0 (43cfbc69) and the baseline. The host stalled the first runs of `backhaul`, `streets` and `overload`, and the second of 0.7.0.
+`vehicles` had fewer connections, since those machines allow 20,000 open files, and at the full rate the benchmark's own senders fell behind. [The runs](measurements/runs-f4194a36.csv) have seeds and bytes.
+
+| load | version | p50, ms | p99 | slowest | acknowledgement p99 | unsaved, % | cores | GB |
+| --- | --- | --: | --: | --: | --: | --: | --: | --: |
+| `city`, 30 s | **f4194a36** | 517, 518, 518, 517, 518, 521 | 527, 528, 524, 526, 526, 532 | 530, 531, 527, 528, 532, 537 | 589, 585, 591, 587, 590, 588 | 0, 0, 0, 0, 0, 0 | 3.49, 3.63, 3.57, 3.31, 3.63, 4.15 | 5.5, 5.5, 5.4, 5.4, 5.4, 5.4 |
+| `city`, 30 s | 0.7.0 | 527, 522, 522 | 604, 573, 578 | 611, 574, 658 | 583, 565, 573 | 0, 0, 0 | 8.02, 6.92, 6.95 | 8.1, 8.0, 8.2 |
+| `city`, 30 s | baseline | 690, 662, 677 | 1310, 982, 926 | 1320, 994, 940 | 496, 542, 479 | 0, 0, 0 | 12.68, 10.57, 11.84 | 11.7, 11.8, 11.6 |
+| `cellular`, 20 s | **f4194a36** | 551, 567, 548 | 567, 593, 563 | 571, 595, 568 | 588, 589, 590 | 0, 0, 0 | 4.70, 5.21, 4.59 | 5.6, 5.4, 5.6 |
+| `cellular`, 20 s | 0.7.0 | 598, 589, 585 | 734, 663, 699 | 737, 666, 704 | 571, 578, 575 | 2.5e-06, 1e-05, 0 | 9.27, 8.95, 9.18 | 7.8, 7.9, 7.8 |
+| `field`, 20 s | **f4194a36** | 552, 554, 548 | 561, 564, 560 | 567, 566, 568 | 590, 591, 589 | 0, 0, 0 | 4.65, 4.71, 4.53 | 5.6, 5.5, 5.7 |
+| `field`, 20 s | 0.7.0 | 607, 579, 579 | 721, 643, 609 | 723, 652, 612 | 638, 583, 562 | 2.8e-05, 0, 0 | 10.71, 8.38, 8.75 | 7.9, 8.0, 7.9 |
+| `stadium`, 30 s | **f4194a36** | 518, 519, 517 | 530, 531, 529 | 656, 658, 533 | 596, 594, 588 | 0, 0, 0 | 3.90, 4.02, 3.79 | 5.9, 6.0, 5.9 |
+| `stadium`, 30 s | 0.7.0 | 524, 522, 524 | 599, 587, 647 | 653, 660, 659 | 648, 561, 578 | 0, 0, 0 | 8.17, 7.26, 8.10 | 8.9, 8.9, 8.9 |
+| `crash`, 40 s | **f4194a36** | 519, 519, 517 | 535, 655, 540 | 667, 1180, 658 | 598, 599, 588 | 0, 0, 0 | 4.19, 4.44, 3.98 | 6.6, 6.8, 6.6 |
+| `crash`, 40 s | 0.7.0 | 524, 522, 524 | 599, 564, 593 | 680, 690, 697 | 561, 575, 594 | 0, 0, 0 | 8.30, 7.79, 8.05 | 9.9, 9.8, 10.1 |
+| `resends`, 30 s | **f4194a36** | 548, 547, 546 | 668, 666, 682 | 974, 967, 1390 | 2500, 2500, 2500 | 0.17, 0.17, 0.17 | 5.65, 5.76, 5.63 | 10.1, 10.1, 10.1 |
+| `resends`, 30 s | 0.7.0 | 578, 581, 590 | 688, 693, 690 | 796, 804, 840 | 2490, 2520, 2490 | 0.17, 0.16, 0.17 | 10.51, 10.46, 10.83 | 12.3, 12.3, 12.2 |
+| `tight`, 20 s | **f4194a36** | 516, 517, 516 | 589, 581, 567 | 590, 582, 583 | 588, 588, 589 | 0, 0, 0 | 4.63, 5.03, 5.05 | 5.8, 5.8, 5.8 |
+| `tight`, 20 s | 0.7.0 | 527, 529, 527 | 626, 588, 600 | 631, 597, 603 | 577, 562, 586 | 0, 0, 0 | 8.52, 8.95, 8.83 | 8.7, 8.9, 8.9 |
+| `backhaul`, 20 s | **f4194a36** | 901, 702, 708 | 2060, 869, 785 | 3970, 1810, 1950 | 846, 678, 630 | 0.0014, 0, 0 | 10.27, 6.42, 7.16 | 6.4, 6.0, 6.1 |
+| `backhaul`, 20 s | 0.7.0 | never, 735, 714 | never, 977, 1020 | never, 1170, 1750 | 5390, 585, 567 | 64, 0, 0 | 12.65, 8.00, 7.74 | 8.0, 8.0, 7.9 |
+| `streets`, 20 s | **f4194a36** | 585, 592, 596 | 671, 910, 1040 | 692, 968, 1070 | 595, 591, 591 | 0, 0, 0 | 5.98, 6.49, 7.24 | 9.9, 9.8, 9.9 |
+| `streets`, 20 s | 0.7.0 | ?, 691, 582 | ?, 999, 723 | ?, 1180, 784 | ?, 729, 588 | ?, 0, 0 | ?, 14.55, 10.79 | ?, 19.0, 18.7 |
+| `overload`, 45 s | **f4194a36** | 1070, 621, 631 | never, 1990, 1930 | never, 2950, 3260 | 19100, 1340, 1410 | 34, 28, 29 | 5.27, 4.38, 4.47 | 8.6, 8.2, 8.1 |
+| `overload`, 45 s | 0.7.0 | never, never, never | never, never, never | never, never, never | never, 48900, 51700 | 77, 48, 46 | 5.77, 5.81, 5.76 | 11.9, 11.9, 12.2 |
+| `town`, 20 s | **f4194a36** | 504, 504, 504 | 507, 512, 507 | 507, 513, 508 | 548, 546, 551 | 0, 0, 0 | 0.24, 0.23, 0.21 | 0.4, 0.4, 0.4 |
+| `town`, 20 s | 0.7.0 | 504, 504, 504 | 505, 505, 505 | 505, 506, 505 | 544, 548, 553 | 0, 0, 0 | 0.50, 0.51, 0.52 | 0.5, 0.5, 0.5 |
+| `relays`, 20 s | **f4194a36** | 576, 573, 567 | 607, 620, 601 | 610, 622, 603 | 663, 663, 661 | 0, 0, 0 | 6.49, 6.67, 6.10 | 6.0, 5.9, 6.0 |
+| `swift`, 20 s | **f4194a36** | 260, 290, 253 | 329, 365, 327 | 331, 368, 330 | 652, 900, 618 | 0, 0, 0 | 5.44, 6.35, 4.81 | 6.1, 6.2, 6.0 |
+| `centre`, 20 s | **f4194a36** | 515, 518, 514 | 545, 544, 544 | 547, 549, 547 | 590, 589, 588 | 0, 0, 0 | 1.67, 1.87, 1.58 | 2.6, 2.5, 2.6 |
+| `feeds`, 60 s | **f4194a36** | 619, 640, 613 | 701, 692, 650 | 708, 920, 655 | 686, 690, 679 | 0, 0, 0 | 9.54, 9.21, 8.04 | 9.7, 9.7, 9.5 |
+| `vehicles --vehicles 19000`, 20 s | **f4194a36** | 513, 523, 532 | 560, 594, 588 | 562, 611, 589 | 5660, 6480, 2730 | 54, 55, 41 | 2.76, 2.72, 2.52 | 0.4, 0.4, 0.5 |
+| `vehicles --vehicles 19000 --rate 19000`, 20 s | **f4194a36** | 505, 505, 504 | 507, 508, 506 | 508, 508, 507 | 576, 585, 585 | 0, 0, 0 | 0.75, 0.74, 0.69 | 0.4, 0.4, 0.4 |
+| `country`, 70 s | **f4194a36** | 535, 537, 534 | 861, 731, 622 | 1410, 896, 827 | 616, 599, 600 | 0.0081, 0, 0 | 8.13, 8.25, 6.65 | 34.1, 34.5, 34.6 |
+
+Of the 342,791 answers that were checked, 0 were wrong.
+
+- Run 1 of `backhaul` at 0.7.0 is void: 63.5% of the readings were not saved, and the limit is 0.1%; only 153 answers could be checked exactly.
+- Run 1 of `streets` at 0.7.0 is void: it was stopped after six minutes.
+- Run 1 of `overload` at **f4194a36** is void: 0.201% of the readings were not saved, and the limit is 0.1%.
+- Run 1 of `overload` at 0.7.0 is void: 53.1% of the readings were not saved, and the limit is 0.1%; only 82 answers could be checked exactly.
+- Run 2 of `overload` at 0.7.0 is void: 6.2% of the readings were not saved, and the limit is 0.1%; only 1255 answers could be checked exactly.
+- Run 3 of `overload` at 0.7.0 is void: 5.37% of the readings were not saved, and the limit is 0.1%; only 1554 answers could be checked exactly.
+- Run 1 of `vehicles --vehicles 19000` at **f4194a36** is void: 54.3% of the readings were not saved, and the limit is 0.1%.
+- Run 2 of `vehicles --vehicles 19000` at **f4194a36** is void: 55.3% of the readings were not saved, and the limit is 0.1%.
+- Run 3 of `vehicles --vehicles 19000` at **f4194a36** is void: 40.7% of the readings were not saved, and the limit is 0.1%.
+- The times of `country` are those of its one-second queries. Its slowest roads took 3660, 2140, 1950 ms.
+
+## Kafka and Flink beside 400 stations
+
+Here Gridline has 400 stations, and takes over twice the rival's cores. These runs are of an earlier version; [performance](../docs/performance.md) has today's figures for this load.
+When a process is killed, Gridline's answers are hardly delayed, and the rival's stop for seconds.
+
+| three runs of each | Gridline | Kafka and Flink |
+|---|---|---|
+| cores | 4.71, 5.20, 6.56 | **2.23, 1.94, 2.09** |
+| of those, to save readings (stations; brokers) | 3.65, 4.15, 5.37 | 1.01, 0.81, 0.86 |
+| of those, to answer (both mergers; both task managers) | 0.86, 0.81, 0.91 | 1.12, 1.04, 1.13 |
+| memory, GB | 9.2, 9.5, 9.8 | **5.3, 5.5, 5.4** |
+| answer p50, ms | **521, 524, 527** | 676, 668, 674 |
+| answer p99, ms | 746, 977, 860 | **722, 706, 715** |
+| acknowledgement p99, ms | 561, 806, 762 | **480, 475, 475** |
+| slowest answer when a merger, or a task manager, is killed, ms | **534, 528, 1,230** | 6,560, 11,000, 11,300 |
+| slowest answer when the busiest station, or a broker, is killed, ms | **675, 666, 718** | 4,190, 5,740, 5,420 |
+| readings not saved, in the worst of all six runs | 0.009% | none |
+| answers checked in all six runs; those that broke their bound | 22,190; none | 22,099; none |
+| of those, with a count that was not exact | none | 17, by at most 5 readings |
+
+The runs are of commit `afdfa58`, last 80 s, and alternate, on a virtual machine with 32 AMD EPYC cores. The two rows about kills are from three further pairs of runs.
+Latency is from a window's end, and includes 500 ms of grace in both. [reports.jsonl](../peers/reports.jsonl) has every run.
+
+### Reading the tables
+
+- **At the roadside, the difference is in saving.** Gridline saves each reading in 400 processes that each replicate and sync. The rival sends all of them to three brokers in the centre.
+  Neither count includes the senders, which for the rival are a Kafka producer at each station.
+- **The machine was not steady in the roadside runs.** Its host withheld 96, 146 and 291 core-seconds during the three steady pairs, and 9, 7 and 483 during those with kills. Gridline's cores rose with that figure, and the rival's steady ones did not.
+  In the two quiet pairs Gridline took 5.04 and 4.71 cores, with a p99 of 586 and 608 ms, kills included.
+- **The rival's recovery can be faster than this.** In three trials on another machine, its slowest answer after a task manager was killed took 2.4 to 4.4 s.
+  Two copies of the job would hide that death, for about one core more; we did not run that.
+- **The rival gets favours.** Its first 20 s do not count, where Gridline's latencies count from the first second. It is handed a finished index of the areas, which can miss a point right on a vertex and probably explains its miscounts.
+  But 0.4 to 0.45 of its cores are still Java's compiler, which would fall in a longer run.
+- **It is not an ordinary Flink job.** It is Java that uses Gridline's own ideas, with a whole batch in each record, and none of Flink's windows or SQL.
+- Queries neither come nor go, no history is kept, and windows of over 80 s never fill, in either system.
+
 ## Version 0.8.0 on busy hosts
 
 A virtual machine's host can withhold its cores, and that moves these figures more than most of our changes did. Each line is a round of several loads, with the core-seconds withheld from the earlier version and from 0.8.0.
 
-| the runs of docs/performance.md | round 1 | round 2 | round 3 |
+| the runs at f4194a36 | round 1 | round 2 | round 3 |
 |---|---|---|---|
 | `town`, `cellular`, `city`, `field`, `stadium`, `crash`, `resends`, `tight` | 179, 41 | 27, 39 | 56, 4 |
 | `city` beside the baseline, and the loads that 0.7.0 lacks | 19, 91 | 6, 299 | 1, 6 |

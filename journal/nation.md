@@ -1,7 +1,7 @@
 # The benchmark of a nation
 
 **Problem.** No profile had late feeds and a million segments together, or zones. `depot` has the first, and a test on real processes the second, with punctual readings and one query.
-So nobody knew what they cost together. [The manual](../docs/benchmark.md#a-nation) describes the profile.
+So nobody knew what they cost together. [The manual](../internal/lab/bench/README.md#a-nation) describes the profile.
 
 ## Choices
 

@@ -64,6 +64,16 @@ It has not been tuned by measuring: its cells of 50 m, the factor of six and the
 One run at full size, of 90 s on 18 cores of a busy machine, took **2.29 cores** over its last 35 s: 1.61 in the task managers and 0.57 in the brokers. It had 12.5 GB, a p50 of 838 ms and a p99 of 1,020, and all 1,301 checked counts were exact.
 So late readings cost the rival little more than punctual ones. To take half of its cores, Gridline would need 1.15.
 
+Three runs of 100 s on a quiet machine followed, each with the seed of the run of Gridline before it, and each with other settings:
+
+| | cores | task managers | GB | p50, ms | p99 |
+|---|--:|--:|--:|--:|--:|
+| cells of 50 m, four tasks | 2.21 | 1.56 | 16.1 | 825 | 930 |
+| cells of 25 m, with the tiles of `city` | no answer came; we did not find out why | | | | |
+| cells of 50 m, two tasks and two partitions | 2.02 | 1.43 | 14.6 | 1,010 | 1,170 |
+
+The first stays, since latency is judged first. Checkpoints were not added: they could only cost the rival more, and it already takes under half of Gridline's cores.
+
 ## The earlier comparison: peers that saved nothing
 
 Commit `3dfabaf` has its harness in `peers/`. The aim was a tenth of the CPU of the best peer that keeps the bound, and it was missed: one merger took 2.3 times less, and the whole cluster more.

@@ -13,7 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 )
 
-// A Report is the outcome of a run. docs/benchmark.md says how each figure is measured.
+// A Report is the outcome of a run. README.md says how each figure is measured.
 // The figures come last in its JSON, so that they are what the end of a log shows.
 type Report struct {
 	Series       Series        `json:"by_second"`
