@@ -192,3 +192,5 @@ These changes were read by someone who wrote none of them. The tests were not ru
 | Mock servers have addresses of their own (0fe1ba2c), a test of routing has no backup (349a42bb), and the guide's test finds its files by a variable (09d04882). | Fair. No assertion changed. |
 | The test of loans no longer excuses the seal after a router's traffic stops (5b522ba3), and the rolling upgrade tries an old coordinator too (2f1b1426). | Stricter. |
 | A young cluster's rule has `no_verdict`, so the test gets `no_data` by removing its query; a test's slow segments go 3.5 m/s, and not 3 (b73e1f14). | Fair. Both asserted what was changed on purpose, and the new behaviour has two tests of its own. |
+| The simulated operator starts a third station when only two are left (3d895dac). | Fair. The two must first have a writer for every group, and health is then demanded within the same time. |
+| A window that still waits for readings when a fault sheds some may be less than fully observed (da239a1a). | Fair. The old demand refused a right answer. The new one is the exact share, and is still 1 if nothing was shed. |

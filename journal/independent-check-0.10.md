@@ -71,6 +71,24 @@ The first try of format 8 has no verdict: the old program made no backup, and th
 **Long periods.** 80 days with 2 million imported readings were asked about 724 times, in four time zones and across a change of the clocks. That was before and after they were summed, while the gateways were killed,
 and after three days were replaced. All 97,454 answers were right, and so were 115,021 of another seed at 15da432e.
 
+## After the last fixes
+
+All held, on new seeds. After 3d895dac the archiver changed, and only the last row has that.
+
+| seed | commit | what | saved | answers counted again |
+|---|---|---|--:|--:|
+| 30, 31 | e1850573 | emptied, damaged and old disks, with repair from several peers | 1.3 M | 71,374 |
+| 201 | 3d895dac | an upgrade; no window lacked its numbers, and each old node stopped | 0.5 M | 51,973 |
+| 202 | 3d895dac | volumes move; two are lost; two are given up and found | 0.4 M | 33,127 |
+| 203 | 3d895dac | hubs at 60,000 readings a second: deaths, a new map, a stale member, a blackout | 5.7 M | 27,224 |
+| 204 | 3d895dac | two overloads, wrong clocks, a blackout, Kafka | 6.4 M | 38,773 |
+| 205 | 3d895dac | growth, shrinking and outages in moves, beside the Go sender | 1.9 M | 44,539 |
+| 206 | 3d895dac | emptied, damaged and old disks, on uplinks of 8 Mbit/s | 0.2 M | 32,903 |
+| 200 | 3d895dac | format 8, killed under load | 0.3 M | 156 |
+| 32 | 05f52c6c | two are replaced, and 20,173 rows of the archive are marked | 0.2 M | 31,297 |
+
+With a zone dark and one more machine restarted, all 15,340 windows were complete and on time at 3d895dac.
+
 ## Six machines in three zones
 
 The scripts with which 0.9.0's faults were found ran again, at 018b6576. They are not in this repository. That of the zones first called most answers wrong, since it read code 16 as a grace of 5 s.
