@@ -9,12 +9,13 @@ every copy. [benchmark.md](../docs/benchmark.md) explains the load and the check
 
 They are in [docs/performance.md](../docs/performance.md). They took four new machines and two hours, while the code was still changing, so they are of four commits.
 
-- **We had taken `stadium`, `backhaul` and `streets` to be no worse, and all three were.** A seal waited 150 ms for a crowd that had left, which 5b522ba3 mended after these runs ([late hubs](late-hubs.md)). 3fd28ecf then made a street cheaper. `backhaul`'s cause was not looked for. None was run again on a quiet machine.
+- **We had taken `stadium`, `backhaul` and `streets` to be no worse, and all three were.** A seal waited 150 ms for a crowd that had left, which 5b522ba3 mended after these runs ([late hubs](late-hubs.md)). 3fd28ecf then made a street cheaper. `backhaul`'s cause was not looked for. Those two were not run again on a quiet machine.
 - **`country` slipped** from 6.7 to 8.3 cores at f4194a36 to over 10, on another machine. The mergers have all of the rise.
 - **`depot` was to take 0.7 of 0.9.0's cores, and takes 1.1 to 1.4 of them,** with nearly twice the memory. The mergers take 3.0 to 3.3 cores against 2.3 to 2.7. 0.9.0 acknowledges a late reading only at the end of its grace here, hence its 100 s.
 - **`nation --upkeep --routed` collapsed at 018b6576,** and held with the same seed after [five mends](nation.md#a-backlog-that-did-not-end).
 - **Two runs of `overload` are void,** for readings unsaved outside the peak. We did not find out in which seconds.
 - **`crash` has a p99 of 660 ms** where 0.9.0 has 536 to 575. In each run the slow second was the same, the 35th, long after the kills. That may be `stadium`'s seal.
+- **`stadium` and `crash` were then run again at 6094a516,** on a fifth machine. Their p99 was 535 to 563 ms, and their slowest answer 580, so it was that seal in both.
 - **Not run:** `cellular`, `field`, `relays`, `centre`, `vehicles`, `town`, `depot --routed`, late feeds with a grace of 150 ms, the baseline, and 0.9.0's `feeds`, `overload` and `country`.
 
 ## Every load at f4194a36

@@ -144,3 +144,22 @@ The benchmark's progress line stood still, and its senders ran out of memory. Bu
 
 We ran 20,000 segments at 30,000 readings a second for 840 s, with a `--refresh` of 10 s. From the fourth minute to the last, the mergers had 630 to 800 MB, the gateways 210 to 310, and the stations 350 to 390.
 Only the stations' open files rose, from 585 to 671, and the disk, by 130 MB a minute. The run was shorter than its `late_s` of an hour, so it does not show that either becomes level.
+
+## Two hours
+
+One run at a088020c, on a machine that was busy with other tests: `--segments 50000 --rate 20000 --queries 500 --seconds 7200 --supplier-outage 40m`. A first try at 100,000 readings a second would have filled the disk, since a reading is stored as 70 to 76 bytes in all.
+Of 117,211 answers that were checked, none was wrong. Of 143 M readings, 0.016% were `late` or `expired`, as the outage made some over an hour late.
+
+**It is no valid run.** From minute 17 to 29 other work starved it of CPU, and it [collapsed](a-usual-load-that-does-not-fit.md), so only 89.8% of its windows were complete. It recovered by itself within two minutes of getting cores. It had none of the later mends of overload.
+
+| minute | stations, MB | mergers | gateways | stations' open files | disk, GB |
+|--:|--:|--:|--:|--:|--:|
+| 16 | 306 | 1,317 | 352 | 787 | 1.8 |
+| 47 | 570 | 2,889 | 426 | 895 | 10.1 |
+| 77 | 593 | 4,295 | 457 | 1,058 | 12.0 |
+| 97 | 606 | 5,112 | 450 | 1,114 | 8.8 |
+| 119 | 639 | 5,409 | 476 | 1,101 | 10.7 |
+
+- **Files** were level from about minute 90. The **disk** fell when the collapse's frames expired, and rose again with the backlog, so the run does not show it level.
+- **The mergers** grew until their caches of frames were full, which is two thirds of a heap. They were level for only the last quarter of an hour.
+- **The backlog,** 40 minutes of a quarter of the suppliers, came from minute 100. In its first 14 minutes no five seconds had a p99 over 668 ms. An hour's backlog was not tried.
