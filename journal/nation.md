@@ -150,7 +150,7 @@ Only the stations' open files rose, from 585 to 671, and the disk, by 130 MB a m
 One run at a088020c, on a machine that was busy with other tests: `--segments 50000 --rate 20000 --queries 500 --seconds 7200 --supplier-outage 40m`. A first try at 100,000 readings a second would have filled the disk, since a reading is stored as 70 to 76 bytes in all.
 Of 117,211 answers that were checked, none was wrong. Of 143 M readings, 0.016% were `late` or `expired`, as the outage made some over an hour late.
 
-**It is no valid run.** From minute 17 to 29 other work starved it of CPU, and it [collapsed](a-usual-load-that-does-not-fit.md), so only 89.8% of its windows were complete. It recovered by itself within two minutes of getting cores. It had none of the later mends of overload.
+**It was no quiet run.** From minute 17 to 29 other work starved it of CPU, and it [collapsed](a-usual-load-that-does-not-fit.md), so only 89.8% of its windows were complete. It recovered by itself within two minutes of getting cores. It had none of the later mends of overload.
 
 | minute | stations, MB | mergers | gateways | stations' open files | disk, GB |
 |--:|--:|--:|--:|--:|--:|

@@ -26,3 +26,5 @@ To say healthy before they are copied would let an operator take the next disk. 
 **It was not only bandwidth.** In 0.10.0 that test twice failed after unrelated changes, and the first time we undid the change. Counting each station's bytes showed the cause. The emptied station had one request outstanding,
 for all its groups and peers together, so each peer sent 28 to 50 kB/s and waited while another did. It now has one request outstanding for each peer, and one for each series, since two peers would send the same frames.
 Seeds 0 to 4 were healthy after 128, 93, 114, 176 and 152 s before, and after 67, 78, 78, 90 and 76 s since. A peer's share of its uplink is as it was.
+
+The quicker copying hid a planted bug, by which a station is healthy without its frames: over a link of 120 ms the frames now come before health's other conditions are met. That test stays as it was, and a second one with 360 ms shows the bug.

@@ -170,7 +170,7 @@ var replicationBugs = map[string][]mutants.Bug{
 	"HealthyStationsSurviveThatWhileTheArchiveIsBehind": {
 		bug("the-oldest-unarchived-frames-are-not-copied", "station/framestore", "func (st *Store) Wanted(group city.StationID, oldest, margin reading.Second) reading.Second {", "return oldest + margin"),
 	},
-	"AStationWithANewDiskIsHealthyOnlyOnceItHasTheFrames": {
+	"AStationWithANewDiskAndASlowLinkIsHealthyOnlyOnceItHasTheFrames": {
 		bug("a-station-is-healthy-without-its-frames", "station/framestore", "func (st *Store) GroupRestored(group city.StationID) error {", "return nil"),
 	},
 }

@@ -203,13 +203,23 @@ func TestAGroupWithTheLongestGraceSavesAndRecovers(t *testing.T) {
 
 // An operator may change the next disk as soon as the last station is healthy. Copying takes a while here, as it does with real loads.
 func TestAStationWithANewDiskIsHealthyOnlyOnceItHasTheFrames(t *testing.T) {
+	checkHealthOfANewDisk(t, 120*ms)
+}
+
+// Only over a link as slow as this does the copying outlast everything else that health waits for.
+func TestAStationWithANewDiskAndASlowLinkIsHealthyOnlyOnceItHasTheFrames(t *testing.T) {
+	checkHealthOfANewDisk(t, 360*ms)
+}
+
+// checkHealthOfANewDisk empties a station whose messages from the other stations take delay.
+func checkHealthOfANewDisk(t *testing.T, delay time.Duration) {
 	long.Only(t, "it simulates minutes of a city")
 	checkAimed(t, asItIs, func(c *cluster) {
 		c.Run(20 * time.Minute)
 		m, stations := c.machinesOf(c.newestEpoch())[2], names(c.all(view.Station)...)
 		c.Impair(sim.Around(names(c.all(view.Coordinator)...)...), sim.Conditions{Delay: 40 * ms})
 		c.After(s, func() {
-			c.Impair(func(from, to string) bool { return to == m.Name && slices.Contains(stations, from) }, sim.Conditions{Delay: 120 * ms})
+			c.Impair(func(from, to string) bool { return to == m.Name && slices.Contains(stations, from) }, sim.Conditions{Delay: delay})
 		})
 		c.announce("%s gets an empty disk", m.Name)
 		m.Kill()
