@@ -21,9 +21,9 @@ import (
 // nextRelease makes a program with a further cluster version out of this one. In that version every message, every row,
 // the epochs' frames and one file of each node have a form that this program cannot read. It reads both forms at all times.
 var nextRelease = []struct{ file, old, new string }{
-	{"internal/model/version/version.go", "Newest: First}", "Newest: First + 1}\n\nvar Raised atomic.Bool"},
+	{"internal/model/version/version.go", "Newest: Second}", "Newest: Second + 1}\n\nvar Raised atomic.Bool"},
 	{"internal/model/version/version.go", `"fmt"`, `"fmt"; "sync/atomic"`},
-	{"internal/model/view/view.go", "func (v *View) Apply(u *Update) error {", "$0 if u.Cluster != nil && u.Cluster.Version > version.First { version.Raised.Store(true) }"},
+	{"internal/model/view/view.go", "func (v *View) Apply(u *Update) error {", "$0 if u.Cluster != nil && u.Cluster.Version > version.Second { version.Raised.Store(true) }"},
 
 	{"internal/platform/wire/wire.go", `"sync"`, `"sync"; "github.com/gridline/gridline/internal/model/version"`},
 	{"internal/platform/wire/wire.go", "buf.WriteByte(k.number)", "if version.Raised.Load() { buf.WriteByte(255) }; $0"},
@@ -34,7 +34,7 @@ var nextRelease = []struct{ file, old, new string }{
 	{"internal/coordinator/state/rows.go", "row.Value = append(row.Value, encoded...)", "if version.Raised.Load() && key != headKey { row.Value = append(row.Value, 255) }; $0"},
 	{"internal/coordinator/state/rows.go", "int64(r), row.Value[n:], nil", "int64(r), bytes.TrimPrefix(row.Value[n:], []byte{255}), nil"},
 
-	{"internal/model/epoch/epoch.go", "func VersionIn(version.Cluster) Version {", "func VersionIn(v version.Cluster) Version { if v > version.First { return Sparse + 1 };"},
+	{"internal/model/epoch/epoch.go", "func VersionIn(version.Cluster) Version {", "func VersionIn(v version.Cluster) Version { if v > version.Second { return Sparse + 1 };"},
 
 	{"internal/platform/node/witness.go", `"time"`, `"time"; "github.com/gridline/gridline/internal/model/version"`},
 	{"internal/platform/node/witness.go", "disk.ReadFile(folder, WitnessFile)", `$0; stored = bytes.TrimPrefix(stored, []byte("next "))`},
@@ -92,16 +92,16 @@ func TestAnUpgradeRollsForwardAndBackAndIsFinalizedWithNoWindowMissed(t *testing
 	slices.Reverse(backward)
 
 	roll(next, nodes)
-	says("upgrade", "has version 9, and every node knows 10")
+	says("upgrade", "has version 10, and every node knows 11")
 	roll(old, nodes)
-	says("upgrade finalize", "has version 9 already")
+	says("upgrade finalize", "has version 10 already")
 	roll(next, backward[1:])
-	says("upgrade", "do not know 10 yet: "+backward[0].Name)
+	says("upgrade", "do not know 11 yet: "+backward[0].Name)
 	mustRefuse(t, "upgrade finalize --dir "+tc.Dir(), "upgrade or forget them first: "+backward[0].Name)
 	roll(next, backward[:1])
 
 	before := tc.AwaitStatus("a leader", func(api.Status) bool { return true })
-	says("upgrade finalize", "now has version 10")
+	says("upgrade finalize", "now has version 11")
 	tc.AwaitStatus("a new epoch of every group", func(s api.Status) bool {
 		return slices.EqualFunc(s.Groups, before.Groups, func(is, was api.GroupStatus) bool { return is.Epoch > was.Epoch })
 	})
@@ -115,7 +115,7 @@ func TestAnUpgradeRollsForwardAndBackAndIsFinalizedWithNoWindowMissed(t *testing
 		})
 	}
 
-	for name, want := range map[string]string{"station-0": "changed it to format 10", "coordinator-2": "too old for it"} {
+	for name, want := range map[string]string{"station-0": "changed it to format 11", "coordinator-2": "too old for it"} {
 		restart(name, old)
 		tc.Await("the old program to stop", func() bool { return !tc.Running(name) })
 		if reason := tc.ExitReason(name); !strings.Contains(reason, want) {

@@ -7,7 +7,7 @@ import (
 )
 
 // version is also in CHANGELOG.md and python/pyproject.toml, and a test holds the three together.
-const version = "0.10.0"
+const version = "0.11.0"
 
 // describeVersion adds the commit that the program was built from, if Go recorded it.
 func describeVersion() string {

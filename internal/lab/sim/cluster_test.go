@@ -26,6 +26,7 @@ import (
 	"github.com/gridline/gridline/internal/merger"
 	"github.com/gridline/gridline/internal/model/city"
 	hardware "github.com/gridline/gridline/internal/model/machine"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -138,7 +139,7 @@ func must(err error) {
 func (c *cluster) add(role view.Role) *machine {
 	n := len(c.all(role))
 	name := fmt.Sprintf("%s-%d", role, n)
-	m := &machine{Host: c.Host(name), self: view.Node{Name: name, Role: role, Address: name, Machine: name}}
+	m := &machine{Host: c.Host(name), self: view.Node{Name: name, Role: role, Address: name, Machine: name, Versions: version.Program}}
 	m.Skew = c.Between(-5*ms, 5*ms)
 	m.Failed = func(err error) { c.stopped(m, err) }
 	if role == view.Station {

@@ -14,11 +14,15 @@ import (
 // A Cluster is a cluster version. It is also the format of the nodes' folders. Zero stands for First.
 type Cluster int
 
-// First is the version of a cluster that has never been given one.
-const First Cluster = 9
+const (
+	// First is the version of 0.10.0, and of a cluster that has never been given one.
+	First Cluster = 9
+	// Second is the version of 0.11.0.
+	Second Cluster = 10
+)
 
 // Program is the range of this program.
-var Program = Range{Oldest: First, Newest: First}
+var Program = Range{Oldest: First, Newest: Second}
 
 // OrFirst returns First in place of zero.
 func (v Cluster) OrFirst() Cluster { return cmp.Or(v, First) }

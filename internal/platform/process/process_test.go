@@ -34,8 +34,8 @@ func TestAFolderOrPortThatCannotBeUsedIsRefusedWithTheReason(t *testing.T) {
 	refused(options, "merger-1", "holds the data of merger-0")
 	os.WriteFile(filepath.Join(options.Dir, ownerFile), first.folder.format1OwnerText(), 0o600)
 	refused(options, "merger-1", "holds the data of merger-0")
-	os.WriteFile(filepath.Join(options.Dir, "format-10"), nil, 0o600)
-	refused(options, "merger-0", "format 10")
+	os.WriteFile(filepath.Join(options.Dir, "format-99"), nil, 0o600)
+	refused(options, "merger-0", "format 99")
 }
 
 func TestAFolderOfFormat2KeepsItsClusterAndIsClosedToOlderVersions(t *testing.T) {
