@@ -25,7 +25,8 @@ import (
 //  3. Each other group that could have the reading has said that it lacks it, by the same rule (others.go).
 //
 // A repeat is given the age of the copy in the index. That reply waits until the log is durable, so that every later writer has
-// the copy too. A reading is called late only once all the seconds that could take it are sealed.
+// the copy too. Only the writer that has logged a copy can wait for that, so a question, or another epoch's writer, waits for the
+// copy's seal instead. A reading is called late only once all the seconds that could take it are sealed.
 //
 // The second rule has two exceptions, so that seconds in doubt do not stop a late feed. It passes over seconds in doubt that
 // cannot have so old a reading (see mayLog). And it passes over seconds that were given up, if every answer that would count the
@@ -224,6 +225,14 @@ func (j *judge) cellsFor(q *delayedBatch) func(place uint8) bool {
 	return j.arrival.HomeCellsIn(q.Block())
 }
 
+// isOpenElsewhere reports whether a second of arrival is open at a writer of the station other than the judge's own. The index then
+// has readings of that second which may be on no other disk.
+func (j *judge) isOpenElsewhere(arrival reading.Second) bool {
+	return slices.ContainsFunc(j.seats, func(seat *seat) bool {
+		return seat.writer != nil && seat.writer != j.writer && seat.writer.open[arrival] != nil
+	})
+}
+
 // judge returns the status of each reading of a batch, which is undecided if something is still lacking. The statuses may be sent
 // only once the writer's log is durable. It adds the new readings to the index, and to fresh, which the caller must log.
 func (j *judge) judge(q *delayedBatch, fresh *packed.Filler) []reading.Status {
@@ -274,7 +283,9 @@ func (j *judge) judge(q *delayedBatch, fresh *packed.Filler) []reading.Status {
 		case own.givenUp.From <= needed && needed < own.givenUp.Through:
 			statuses[i] = reading.Unknown
 		case age != repeats.Absent:
-			statuses[i] = reading.SavedAfter(reading.Second(age))
+			if !j.isOpenElsewhere(own.at + reading.Second(age)) {
+				statuses[i] = reading.SavedAfter(reading.Second(age))
+			}
 		case elsewhere == ownership.NotTaken && own.at+own.late < min(q.from.Through, j.station.schedule.Sealing()): // This group may have called the reading late while it was the home, and the next home may have a longer late_s.
 			statuses[i] = tooLate
 		case elsewhere == ownership.NotTaken && j.writer == nil && tooLate == reading.Unknown:

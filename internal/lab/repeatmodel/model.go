@@ -46,6 +46,7 @@ const (
 	FormerHomeIsNotAsked
 	FormerHomeDoesNotAskItsBorrower
 	OthersAnswerBeforeTheirSeals
+	OthersAnswerFromOpenSeconds
 	LateIsSaidBeforeTheSeal
 
 	// These need an epoch in doubt.
@@ -287,8 +288,8 @@ func (w *World) judge(s *State, i, arrival int, step stepper) {
 		others |= 1
 		w.ask(s, w.Borrower, 0, false, step)
 	}
-	for former := range Groups {
-		if last := w.lastAsHome(former, arrival); former != group && last >= 0 && w.Bug != FormerHomeIsNotAsked {
+	for last, former := range w.Homes[:arrival] { // A group is asked once for each move away from it.
+		if former != group && former != Nobody && former != w.Homes[last+1] && w.Bug != FormerHomeIsNotAsked {
 			others |= 1 << min(last, Late) << 1
 			w.ask(s, former, min(last, Late), true, step)
 		}
@@ -306,32 +307,56 @@ func (w *World) judge(s *State, i, arrival int, step stepper) {
 	}
 }
 
-// answer returns the age of a group's copy, or unknown if it has none in its seconds up to one. It reports false if the group cannot tell yet.
-func (w *World) answer(s *State, group, last int) (_ status, unsure, ok bool) {
-	sealed, copies := w.sealedOf(s, group, Nobody)
+// An answer is the age of a group's copy, or unknown if it has none in the seconds that were asked about.
+type answer struct {
+	found  status
+	unsure bool
+}
+
+// answers returns what each of a group's writers can say by now about the seconds up to one. A writer looks the reading up in its
+// whole index, which also has its open seconds.
+func (w *World) answers(s *State, group, last int) (all []answer) {
+	sealed, sealedCopies := w.sealedOf(s, group, Nobody)
 	skipped, unsure := w.skippable(s, group, last)
 	sealed |= skipped
-	if age := bits.TrailingZeros8(uint8(copies)); copies != 0 {
-		return status(age), unsure, sealed.has(through(age))
+	for i, e := range s.epochs {
+		if ofGroup, _, _ := w.span(i); ofGroup != group {
+			continue
+		}
+		copies := sealedCopies
+		if !w.isInDoubt(i) {
+			copies |= e.indexed
+		}
+		age := bits.TrailingZeros8(uint8(copies))
+		switch {
+		case copies == 0 && (sealed.has(through(last)) || w.Bug == OthersAnswerBeforeTheirSeals):
+			all = append(all, answer{unknown, unsure})
+		case copies == 0, !sealed.has(through(min(age, last))):
+		case age <= int(e.sealed) || !e.indexed.has(1<<age) || w.Bug == OthersAnswerFromOpenSeconds:
+			all = append(all, answer{status(age), unsure})
+		}
 	}
-	return unknown, unsure, sealed.has(through(last)) || w.Bug == OthersAnswerBeforeTheirSeals
+	return all
 }
 
 // ask is the step in which a writer hears from another group. A former home asks its own borrower first.
 func (w *World) ask(s *State, group, last int, asHome bool, step stepper) {
-	found, unsure, ok := w.answer(s, group, last)
-	if ok && found == unknown && asHome && group == w.Homes[0] && w.Borrower != Nobody && w.Bug != FormerHomeDoesNotAskItsBorrower {
-		found, _, ok = w.answer(s, w.Borrower, 0)
-	}
-	step("hears from another group", func(_ *State, e *epoch) {
-		switch {
-		case !ok:
-		case found != unknown:
-			e.pending = found
-		case asHome:
-			e.cleared, e.unsure = e.cleared|1<<last<<1, e.unsure || unsure
-		default:
-			e.cleared |= 1
+	for _, own := range w.answers(s, group, last) {
+		further := []answer{own}
+		if own.found == unknown && asHome && group == w.Homes[0] && w.Borrower != Nobody && w.Bug != FormerHomeDoesNotAskItsBorrower {
+			further = w.answers(s, w.Borrower, 0)
 		}
-	})
+		for _, a := range further {
+			step("hears from another group", func(_ *State, e *epoch) {
+				switch {
+				case a.found != unknown:
+					e.pending = a.found
+				case asHome:
+					e.cleared, e.unsure = e.cleared|1<<last<<1, e.unsure || own.unsure
+				default:
+					e.cleared |= 1
+				}
+			})
+		}
+	}
 }

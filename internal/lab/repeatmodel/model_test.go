@@ -126,3 +126,15 @@ func TestEveryPlantedBugIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerFromAnOpenSecondIsFoundAfterThreeMovesAndAfterALoan(t *testing.T) {
+	t.Parallel()
+	for _, w := range []World{{Homes: [Seconds]int{0, 1, 0, 1}, Borrower: Nobody}, {Homes: [Seconds]int{0, 1, 0, 0}, Borrower: 1}} {
+		w.SplitAt, w.Switches, w.Bug = Seconds-1, 1, OthersAnswerFromOpenSeconds
+		if _, err := explore(w, func(*State) {}); err == nil {
+			t.Errorf("%+v breaks no promise", w)
+		} else {
+			t.Log(err)
+		}
+	}
+}
