@@ -103,7 +103,6 @@ func TestAdoptedBinsNeedAllTheirAdditionsWhateverTheCitysGraces(t *testing.T) {
 	}
 }
 
-// A deleted query is asked about as at the time of its deletion, so this holds for good.
 func TestAnEarlierClustersBinsCountOnlyWhatArrivedBeforeTheirCutoff(t *testing.T) {
 	d := newGracedDay(t, 4)
 	d.times = d.times.Since(reading.SecondOf(binOfWednesday(9).UnixMilli()))
@@ -216,5 +215,24 @@ func TestFilesReplaceARecordedBinOnlyIfTheyAreSaidToCoverIt(t *testing.T) {
 		if a := d.askAt(12, 1, true); (a.Count == fleet.Count) != covers || (len(recorded) == 0) != covers {
 			t.Errorf("covers: %v; %d bins are refused, and the answer is %+v", covers, len(recorded), a)
 		}
+	}
+}
+
+func TestADeletedQueryCountsTheLateReadingsThatItHasAndNeedsNoneFromAfterItsDeletion(t *testing.T) {
+	for _, c := range []struct {
+		arrivedBefore, bins int
+		count               uint64
+		final               bool
+	}{{4, 4, 8, false}, {4, 12, 8, false}, {6, 4, 12, true}, {6, 12, 12, false}} {
+		d := newGracedDay(t, c.arrivedBefore)
+		p, err := NewPeriod(&api.HistoryRequest{FromMS: binOfWednesday(0).UnixMilli(), ToMS: binOfWednesday(c.bins).UnixMilli(), Partial: c.bins > 4}, binS)
+		d.check(err)
+		p.CutOff(d.times, binOfWednesday(20).UnixMilli())
+		p.Deleted(binOfWednesday(4).Add(time.Minute).UnixMilli())
+		d.check(d.Answer(t.Context(), d.queries[:1], p, func(a *Answer) {
+			if a.Count != c.count || a.MayGrow == c.final {
+				t.Errorf("%+v: %+v", c, a)
+			}
+		}))
 	}
 }

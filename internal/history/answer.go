@@ -49,7 +49,7 @@ type Answer struct {
 	Suspended  bool // it is incomplete, and bins of it were given up while its query was suspended
 	MostInStop int  // the most readings in any bins that one vehicle's stop can reach
 
-	lackingFrom reading.Second // as in wholeBins, if the step lacks only additions
+	lackingFrom reading.Second // as in wholeBins, if the step lacks only additions, or its query is deleted
 }
 
 // A request is one call of answerAtCutoffs.
@@ -301,7 +301,7 @@ func (c *chunk) answerLong(query, step int) {
 func (c *chunk) answer(query, step int, s *total) {
 	a := &Answer{Query: c.indexes[query], Step: step}
 	selected := c.period.selected[step]
-	if s.bins+s.unfinished == selected {
+	if s.bins+s.unfinished == selected || c.period.deleted != 0 {
 		a.lackingFrom = s.lackingFrom
 	}
 	share := func(bins float64) float64 { return bins / float64(max(selected, 1)) }

@@ -36,12 +36,12 @@ func NewChecklist(c *city.City, arrivals []reading.Second) *Checklist {
 	return l
 }
 
-// Expect adds a query, by its first key, and marks as absent all rows that it should have: those of the bins from firstBin on that
-// arrive before end.
+// Expect adds a query, by its first key, and marks as absent all rows that it should have: those of the bins from firstBin up to
+// end, with their additions.
 func (l *Checklist) Expect(firstKey uint64, firstBin, end reading.Second) *Absent {
 	a := &Absent{l, make([]uint64, (l.places[len(l.arrivals)]+63)/64)}
-	for i := 0; i < len(l.arrivals) && l.arrivals[i] < end; i++ {
-		for start := max(firstBin, l.oldest[i]); start <= l.arrivals[i]; start += l.length {
+	for i, arrival := range l.arrivals {
+		for start := max(firstBin, l.oldest[i]); start <= arrival && start < end; start += l.length {
 			place := l.places[i] + int((start-l.oldest[i])/l.length)
 			a.bits[place/64] |= 1 << (place % 64)
 		}

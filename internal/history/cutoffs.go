@@ -34,13 +34,14 @@ func (h *History) answerAtBestCutoffs(ctx context.Context, queries []*view.Query
 	again, putOff := *p, map[place]bool{}
 	again.earlier = map[int]reading.Second{}
 	err := h.answerAtCutoffs(ctx, queries, p, func(a *Answer) {
-		if _, end := p.Span(a.Step); !p.partial || a.lackingFrom < end {
+		cutoff := p.earlierCutoff(a)
+		if cutoff == 0 {
 			emit(a)
 			return
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		putOff[place{a.Query, a.Step}], again.earlier[a.Step] = true, earlierOf(again.earlier[a.Step], a.lackingFrom)
+		putOff[place{a.Query, a.Step}], again.earlier[a.Step] = true, earlierOf(again.earlier[a.Step], cutoff)
 	})
 	if err != nil || len(putOff) == 0 {
 		return err
@@ -50,6 +51,17 @@ func (h *History) answerAtBestCutoffs(ctx context.Context, queries []*view.Query
 			emit(a)
 		}
 	})
+}
+
+// earlierCutoff returns the second of arrival up to which an answer's step is to be read again, or 0 if the answer stands.
+func (p *Period) earlierCutoff(a *Answer) reading.Second {
+	switch _, end := p.Span(a.Step); {
+	case p.partial && a.lackingFrom >= end:
+		return a.lackingFrom
+	case p.deleted != 0 && a.lackingFrom != 0:
+		return max(a.lackingFrom, p.deleted)
+	}
+	return 0
 }
 
 // reads reports whether a span must be read. In the first pass every span must. In the second, only those with a step that is read

@@ -31,6 +31,8 @@ type Period struct {
 	open      reading.Second // the oldest second that is not sealed
 	writtenMS int64          // the rows that had arrived by then should be in the store
 
+	deleted reading.Second // unless 0, the query is deleted, and the rows that arrived before this were due by then
+
 	earlier map[int]reading.Second // if set, only these steps are read, each with this value as its arrivedBefore
 }
 
@@ -146,6 +148,14 @@ const WriteTime = 30 * time.Second
 // CutOff has the answers count all additions that should be in the store at a time.
 func (p *Period) CutOff(times schedule.Schedule, millis int64) {
 	p.times, p.open, p.writtenMS = times, times.Open(millis), millis-WriteTime.Milliseconds()
+}
+
+// Deleted says that the query was deleted at some time. It must follow CutOff. The query's last bins go on getting their late readings.
+// But earlier releases wrote none after a deletion, so a step that lacks them is answered as of the cut-off that it has.
+func (p *Period) Deleted(millis int64) {
+	if p.times.Late() > 0 {
+		p.deleted = max(p.bin, p.times.Open(millis-WriteTime.Milliseconds())/p.bin*p.bin)
+	}
 }
 
 // arrivedBefore returns the end of the last bin of arrival that a step counts. A step that has not ended is cut

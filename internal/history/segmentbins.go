@@ -35,6 +35,17 @@ func VersionsIn(c *city.City, n view.Network, q *view.Query, arrival reading.Sec
 	return spans
 }
 
+// SpansBefore leaves out of some spans the bins from end on, which a deleted query does not have.
+func SpansBefore(spans []VersionSpan, end, length reading.Second) (before []VersionSpan) {
+	for _, s := range spans {
+		if s.Oldest < end {
+			s.Newest = min(s.Newest, end-length)
+			before = append(before, s)
+		}
+	}
+	return before
+}
+
 // A CountedSpan is the readings that arrived during one bin, for the bins within one VersionSpan.
 type CountedSpan struct {
 	VersionSpan

@@ -28,7 +28,7 @@ type Extent rune
 
 const (
 	AllSegments  Extent = 'w'
-	SomeSegments Extent = 'p'
+	SomeSegments Extent = 'p' // or only the additions to a deleted query's bins, so that a query which continues it makes the rest
 	RestSegments Extent = 'r' // the segments that the files with SomeSegments lack
 )
 

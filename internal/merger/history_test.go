@@ -457,3 +457,80 @@ func TestAQueryThatIsHeardOfLateGetsItsOldBinsThoughAnotherIsDeletedMeanwhile(t 
 	w.run(30)
 	w.wantBins(late.Key, 15, 80)
 }
+
+func TestADeletedQuerysBinsGetTheirLateReadings(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		w, a := newNetworkHarness(t, options{seed: 15, bin: 10, late: 25, retention: 20}, 0)
+		kept := historyHarness{w, w.config.Store.(*memfiles.Store)}
+		plain, segments := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}}), a.addQuery(view.Spec{Window: 10, Refresh: 10})
+		kept.commitRecorded()
+		w.run(52)
+		w.drop(plain.ID)
+		w.drop(segments.ID)
+		w.run(15)
+		if restarts {
+			w.kill("a")
+			w.start("a")
+		}
+		w.run(60)
+		kept.wantFinal(plain, 10, 50)
+		a.wantHistory(segments, 50)
+		if got, err := kept.historyOf(plain, 50, 60); err != nil || got.Complete() {
+			t.Errorf("the bin after the deletion is %+v (%v)", got, err)
+		}
+		for _, d := range w.view.Deleted {
+			if w.view.AwaitsBins(d) {
+				t.Errorf("%s is still awaited, with the hold at %d s", d.ID, w.view.Cluster.Recorded-origin)
+			}
+		}
+	}
+}
+
+// The files with a deleted query's late readings must not pass for all that arrived then.
+func TestANetworkQueryThatIsRestoredGetsTheBinsSinceItsDeletion(t *testing.T) {
+	t.Parallel()
+	w, a := newNetworkHarness(t, options{seed: 16, bin: 10, late: 25}, 0)
+	deleted := a.addQuery(view.Spec{Window: 10, Refresh: 10})
+	w.run(32)
+	w.drop(deleted.ID)
+	w.run(45)
+	restored := w.addQuery(view.Query{Spec: deleted.Spec, Continues: view.Continuation{Key: deleted.Key, Since: deleted.Created}})
+	w.run(70)
+	a.wantHistory(restored, 80)
+}
+
+// stopAll has the whole cluster down for some seconds, in which no group has a frame. Its merger is not started again.
+func (w *harness) stopAll(seconds int) {
+	last, resumed := w.second()-2, w.second()+reading.Second(seconds)
+	w.kill("a")
+	w.unsaved = func(f *frame.Frame) ([]grid.Cell, bool) { return nil, f.Second >= resumed }
+	w.run(float64(seconds))
+	for group := range city.StationID(stationCount) {
+		w.changeGroup(group, func(g *view.Group) {
+			g.Epochs = []epoch.Epoch{{ID: epoch.ID{Number: 1}, First: origin, End: resumed, Closed: true}, {ID: epoch.ID{Number: 2}, First: resumed}}
+			g.Epochs[0].Record.Second = last
+		})
+	}
+}
+
+// The stop begins early in a bin, and late_s is no multiple of the bin. The merger returns once all of the stop has expired.
+func TestBothRecordersWriteTheBinsAtBothEndsOfALongStop(t *testing.T) {
+	t.Parallel()
+	w, a := newNetworkHarness(t, options{seed: 17, bin: 30, late: 12, retention: 40}, 0)
+	kept := historyHarness{w, w.config.Store.(*memfiles.Store)}
+	plain, segments := w.addQuery(view.Query{Spec: view.Spec{Area: everywhere}}), a.addQuery(view.Spec{Window: 10, Refresh: 10})
+	kept.commitRecorded()
+	w.run(72)
+	w.stopAll(200) // Readings of the bin from 240 s on arrive after it, from 272 s on.
+	w.run(100)
+	w.start("a")
+	w.run(60)
+	for start, wanted := range map[reading.Second]bool{60: true, 150: false, 240: true} {
+		got, err := kept.historyOf(plain, start, start+30)
+		_, rows := a.history(segments, []string{a.versions[a.network.Newest().Version].ID(0)}, origin+start, origin+start+30, 30)
+		if err != nil || got.Complete() != wanted || rows[0][0].Complete() != wanted {
+			t.Errorf("the bin at %d s is there for the area: %v, and for a segment: %v (%v)", start, got.Complete(), rows[0][0].Complete(), err)
+		}
+	}
+}

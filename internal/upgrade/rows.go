@@ -6,6 +6,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -67,13 +68,22 @@ func union(lists ...[]city.StationID) []city.StationID {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
 
-// Cluster sets RowsForEachBinFrom in a cluster's row that an earlier release wrote. The result is the same at each start, until the row is
-// stored again with the field.
+// Cluster sets RowsForEachBinFrom in a cluster's row that an earlier release wrote, to the second after the newest that such a release
+// is known to have sealed. records has how far the epochs that are not closed have got.
 //
-// Recorded is early enough: history was complete before that second, and no reading can arrive in those seconds any more.
-func Cluster(c *view.Cluster) {
-	if c.RowsForEachBinFrom == 0 {
-		c.RowsForEachBinFrom = max(c.Recorded, c.First)
+// A later second could be one in which readings have arrived since the upgrade. An earlier one would ask for rows that nobody makes, of
+// the queries that the earlier release had deleted or backfilled since.
+func Cluster(c *view.Cluster, groups map[city.StationID]view.Group, records map[epoch.ID]reading.Second) {
+	if c.RowsForEachBinFrom != 0 {
+		return
+	}
+	c.RowsForEachBinFrom = max(c.First, c.Recorded, c.MostlyArchived())
+	for _, g := range groups {
+		for i := range g.Epochs {
+			if e := &g.Epochs[i]; e.Version == 0 {
+				c.RowsForEachBinFrom = max(c.RowsForEachBinFrom, e.Record.Second+1, records[e.ID]+1)
+			}
+		}
 	}
 }
 

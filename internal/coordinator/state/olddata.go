@@ -2,19 +2,32 @@ package state
 
 import (
 	"github.com/gridline/gridline/internal/coordinator/querylog"
+	"github.com/gridline/gridline/internal/model/epoch"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/upgrade"
 )
 
 // upgradeRow completes a row that has just been decoded from stored, in case an earlier release wrote it.
 func upgradeRow(row any, stored []byte) error {
-	switch row := row.(type) {
-	case *view.Group:
-		return upgrade.Group(row, stored)
-	case *view.Cluster:
-		upgrade.Cluster(row)
+	if g, ok := row.(*view.Group); ok {
+		return upgrade.Group(g, stored)
 	}
 	return nil
+}
+
+// upgradeCluster does the same for the cluster's row, once all rows have been loaded.
+func (s *State) upgradeCluster(found *loaded) {
+	if found.Cluster == nil {
+		return
+	}
+	records := map[epoch.ID]reading.Second{}
+	for _, some := range s.Progress.Records {
+		for _, r := range some {
+			records[r.Epoch] = max(records[r.Epoch], r.Link.Second)
+		}
+	}
+	upgrade.Cluster(found.Cluster, found.Groups.Put, records)
 }
 
 // retire reports whether only earlier releases used a row, and if so has the next commit delete the row.

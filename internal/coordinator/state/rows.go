@@ -178,10 +178,7 @@ func (clusterTable) each(u *view.Update, f func(string, any)) {
 }
 
 func (clusterTable) decode(u *view.Update, _ string, value []byte) error {
-	if err := decoding.Unmarshal(value, &u.Cluster); err != nil {
-		return err
-	}
-	return upgradeRow(u.Cluster, value)
+	return decoding.Unmarshal(value, &u.Cluster)
 }
 
 func (clusterTable) copy(u *view.Update, v *view.View, _ string) { u.Cluster = new(v.Cluster) }

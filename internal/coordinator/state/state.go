@@ -106,6 +106,7 @@ func Load(rows []etcd.Row) (*State, error) {
 		slices.SortStableFunc(s.history[t].changes, func(a, b change) int { return cmp.Compare(a.Revision, b.Revision) })
 	}
 	s.unshelve(&found)
+	s.upgradeCluster(&found)
 	var err error
 	if s.Queries, err = querylog.Load(found.segments, found.singles, s.head.Horizons[QueryTopic]); err != nil {
 		return nil, err

@@ -208,7 +208,11 @@ func (h *historyHandlers) prepare(ctx context.Context, r *historyRequest) (_ []g
 	if _, _, err := h.Open(); err != nil {
 		return nil, nil, err
 	}
-	queries, untilMS, err := h.find(ctx, r)
+	nowMS, err := inspect(h.backend, h.backend.Millis)
+	if err != nil {
+		return nil, nil, err
+	}
+	queries, deletedMS, err := h.find(ctx, r)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -220,7 +224,11 @@ func (h *historyHandlers) prepare(ctx context.Context, r *historyRequest) (_ []g
 		queries[i].RaiseToFloor(least)
 	}
 	return queries, func(times *api.HistoryRequest) (*history.Period, error) {
-		return h.periodOf(ctx, times, r.fields, untilMS)
+		period, err := h.periodOf(ctx, times, r.fields, nowMS)
+		if err == nil && deletedMS != 0 {
+			period.Deleted(deletedMS)
+		}
+		return period, err
 	}, askOf(queries, r)
 }
 
@@ -327,14 +335,11 @@ func replyBytesOf(places []gateway.Place, steps int, fields fieldNames) (int, er
 	return answers*int(unsafe.Sizeof(api.Answer{})) + values*int(unsafe.Sizeof(api.Value{})), nil
 }
 
-// find returns copies of the queries that a request names, and until when their history has been recorded.
-func (h *historyHandlers) find(ctx context.Context, r *historyRequest) (found []gateway.Query, untilMS int64, err error) {
+// find returns copies of the queries that a request names, and the time of deletion if it names a deleted one.
+func (h *historyHandlers) find(ctx context.Context, r *historyRequest) (found []gateway.Query, deletedMS int64, err error) {
 	fields := r.fields
 	if r.Generation != 0 && len(r.Queries) != 1 {
 		return nil, 0, invalid(fields.prefix+"generation", "it goes with exactly one query")
-	}
-	if untilMS, err = inspect(h.backend, h.backend.Millis); err != nil {
-		return nil, 0, err
 	}
 	ordinary := r.Queries
 	if r.Selector != "" && h.backend.namesNetwork(r.Queries, true) {
@@ -346,11 +351,11 @@ func (h *historyHandlers) find(ctx context.Context, r *historyRequest) (found []
 	found, err = h.standing(ctx, fields.queries, r.Queries, r.choice.Selector, len(r.Segments) > 0)
 	stands := r.Generation != 0 && err == nil && hasHad(&found[0].Query, r.Generation)
 	if r.Generation == 0 || stands && found[0].Continues.Key == 0 {
-		return found, untilMS, err
+		return found, 0, err
 	}
 	d, err := h.findDeleted(ctx, fields.prefix+"generation", r.Queries[0], r.Generation)
 	if stands && !hasLeft(&found[0].Query, d) {
-		return found, untilMS, nil
+		return found, 0, nil
 	} else if err != nil {
 		return nil, 0, err
 	}

@@ -33,13 +33,13 @@ func (s *Source) Mend(ctx context.Context, kept *history.History, queries []*vie
 	return cmp.Or(err, ctx.Err())
 }
 
-// mendDeleted mends a span of the deleted queries, up to their ends, from their definitions in the store.
+// mendDeleted mends a span of the deleted queries, as far as it adds to their bins, from their definitions in the store.
 func (s *Source) mendDeleted(ctx context.Context, kept *history.History, standing []*view.Query, from, to reading.Second) error {
 	stands := make(map[uint64]bool, len(standing))
 	for _, q := range standing {
 		stands[q.HistoryKey()] = true
 	}
-	return kept.EachDeleted(ctx, from.Millis(), s.room(), func(deleted []view.Deleted) error {
+	return kept.EachDeleted(ctx, s.Archive.City.Schedule.OldestBinTaken(from, reading.Second(s.Archive.City.HistoryBinS)).Millis(), s.room(), func(deleted []view.Deleted) error {
 		var queries []*view.Query
 		ends := progress{}
 		for _, d := range deleted {

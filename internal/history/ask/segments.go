@@ -37,7 +37,7 @@ func (f *SegmentFiller) Backfill(ctx context.Context, s *Source, kept *history.H
 			continue
 		}
 		var done reading.Second
-		done, err = f.fill(ctx, s, kept, q, from, min(end, from/day*day+day))
+		done, err = f.fill(ctx, s, kept, q, view.NoHold, from, min(end, from/day*day+day))
 		if f.done == nil {
 			f.done = progress{}
 		}
@@ -52,16 +52,17 @@ func (f *SegmentFiller) Backfill(ctx context.Context, s *Source, kept *history.H
 // mendSegments makes what the network queries among some lack of a span, up to their ends.
 func (s *Source) mendSegments(ctx context.Context, kept *history.History, queries []*view.Query, ends progress, from, to reading.Second) (err error) {
 	var f SegmentFiller
+	length := reading.Second(s.Archive.City.HistoryBinS)
 	for _, q := range queries {
-		key, end := q.HistoryKey(), to
+		key, binsEnd, end := q.HistoryKey(), view.NoHold, to
 		if q.Network == "" || !q.KeepsHistory() {
 			continue
 		} else if ends[key] != 0 {
-			end = min(end, ends[key])
+			binsEnd, end = ends[key], min(end, s.Archive.City.Schedule.ArrivalsEnd(ends[key], length))
 		}
-		for next := max(from, q.FirstBin(reading.Second(s.Archive.City.HistoryBinS))); err == nil && next < end; {
+		for next := max(from, q.FirstBin(length)); err == nil && next < end && q.FirstBin(length) < binsEnd; {
 			before := next
-			next, err = f.fill(ctx, s, kept, q, next, end)
+			next, err = f.fill(ctx, s, kept, q, binsEnd, next, end)
 			if next == before {
 				break
 			}
@@ -74,8 +75,8 @@ func (s *Source) mendSegments(ctx context.Context, kept *history.History, querie
 }
 
 // fill makes the earliest bins of arrival between from and to that the store lacks, as many as
-// it can at once. It returns the second before which no bin is left to make.
-func (f *SegmentFiller) fill(ctx context.Context, s *Source, kept *history.History, q *view.Query, from, to reading.Second) (done reading.Second, _ error) {
+// it can at once. It returns the second before which no bin is left to make. binsEnd is the end of the query's last bin.
+func (f *SegmentFiller) fill(ctx context.Context, s *Source, kept *history.History, q *view.Query, binsEnd, from, to reading.Second) (done reading.Second, _ error) {
 	// The bins of segmentsAtOnce segments take about 100 MB.
 	const segmentsAtOnce = 500_000
 	c, network, key := s.Archive.City, s.Networks[q.Network], q.HistoryKey()
@@ -102,13 +103,13 @@ func (f *SegmentFiller) fill(ctx context.Context, s *Source, kept *history.Histo
 		}
 	}
 	for ; from < to; from += length {
-		spans, importedMS, whole := s.countedSpans(q, counts, from)
+		spans, importedMS, whole := s.countedSpans(q, binsEnd, counts, from)
 		switch {
 		case !whole && from+length > s.Cluster.Archive.Before: // The rest may yet come.
 			return from, nil
 		case stored.Has(key, from, history.Everywhere) || !whole && stored.HasSome(key, from, history.Everywhere):
 		default:
-			if err := writeSegments(ctx, kept, q, history.NewSegmentBinner(c, q, from, importedMS, spans), whole); err != nil {
+			if err := writeSegments(ctx, kept, q, history.NewSegmentBinner(c, q, from, importedMS, spans), whole && from < binsEnd); err != nil {
 				return from, err
 			}
 		}
@@ -117,9 +118,9 @@ func (f *SegmentFiller) fill(ctx context.Context, s *Source, kept *history.Histo
 }
 
 // countedSpans returns what has arrived in one bin. Imported time, and that before the cluster, has all its readings in its own bins.
-func (s *Source) countedSpans(q *view.Query, counts map[string]*segmentCounts, arrival reading.Second) (spans []history.CountedSpan, importedMS int64, whole bool) {
+func (s *Source) countedSpans(q *view.Query, binsEnd reading.Second, counts map[string]*segmentCounts, arrival reading.Second) (spans []history.CountedSpan, importedMS int64, whole bool) {
 	c, whole := s.Archive.City, true
-	for _, span := range history.VersionsIn(c, s.Networks[q.Network], q, arrival) {
+	for _, span := range history.SpansBefore(history.VersionsIn(c, s.Networks[q.Network], q, arrival), binsEnd, reading.Second(c.HistoryBinS)) {
 		counted := counts[span.Version]
 		missing := counted.missing[arrival]
 		whole = whole && len(missing) == 0

@@ -35,8 +35,8 @@ var compactorBugs = map[string][]mutants.Bug{
 		bug("a-lost-store-is-not-reported", "history/compactor", "func (c *Compactor) StoreFails() bool {", "return false;"),
 	},
 	"ADeletedQueryGetsTheAdditionsThatArrivedByItsEnd": {
-		bug("a-deleted-query-gets-no-additions", "history", "for start := max(firstBin, l.oldest[i]); start <= l.arrivals[i]; start += l.length {",
-			"if end < l.arrivals[i]+1e6 && start != l.arrivals[i] { continue }"),
+		bug("a-deleted-query-gets-no-additions", "history", "for start := max(firstBin, l.oldest[i]); start <= arrival && start < end; start += l.length {",
+			"if end < arrival+1e6 && start != arrival { continue }"),
 	},
 }
 

@@ -21,6 +21,7 @@ const (
 // A remake makes some bins of arrival that no standing query has written. It counts masked seconds too, since history applies masks when it is read.
 type remake struct {
 	until   reading.Second
+	binsEnd reading.Second           // of the query's last bin, when the remake began
 	near    []city.ShardID           // if set, only the segments near these shards are made
 	regions map[string]*tally.Region // the regions near those shards, by version of the network
 }
@@ -37,6 +38,8 @@ func (t *Territory) binIfDue(now node.Now, q *query) {
 	switch {
 	case l == nil || q.bin == 0 || q.binning != nil || end > t.newest+1 || q.isOver():
 	case q.bin < t.firstBin(l) || l.checkedTo >= end && t.stored.Has(q.HistoryKey(), q.bin, t.Place):
+		t.passBin(q)
+	case q.remake != nil && q.remake.binsEnd != l.end(t.View.City): // The query has been deleted or restored since.
 		t.passBin(q)
 	case q.remake == nil && (q.suspended() || t.newest >= end+binLinger):
 		t.passBin(q)
@@ -57,7 +60,7 @@ func (t *Territory) binIfCounted(q *query, l *ledger) {
 	var lacking, needs []city.ShardID
 	var one *series
 	mayCome := false
-	for _, span := range history.VersionsIn(c, t.View.Networks[q.Network], q.Query, bin) {
+	for _, span := range history.SpansBefore(history.VersionsIn(c, t.View.Networks[q.Network], q.Query, bin), l.end(c), t.binLength()) {
 		one = q.seriesOf(span.Version)
 		if one == nil {
 			return
@@ -79,7 +82,11 @@ func (t *Territory) binIfCounted(q *query, l *ledger) {
 		}})
 	}
 	extent, useful := q.extent(lacking)
-	if !useful {
+	onlyAdditions := bin >= l.end(c)
+	if onlyAdditions {
+		extent = history.SomeSegments
+	}
+	if !useful || len(spans) == 0 {
 		l.tried(bin, t.newest, mayCome)
 		t.passBin(q)
 		return
@@ -107,6 +114,8 @@ func (t *Territory) binIfCounted(q *query, l *ledger) {
 				if err == nil && lacking != nil {
 					a := l.tried(bin, t.newest, mayCome)
 					a.lacking, a.needs = lacking, needs
+				} else if err == nil && onlyAdditions {
+					l.tried(bin, t.newest, false).done = true
 				}
 				if q.binning == k {
 					t.passBin(q)

@@ -41,6 +41,14 @@ type ledger struct {
 	attempts  map[reading.Second]*attempt
 }
 
+// end returns the end of the query's last bin.
+func (l *ledger) end(c *city.City) reading.Second {
+	if l.deleted == nil {
+		return lastSecond
+	}
+	return l.deleted.End(c)
+}
+
 // An attempt is how a missing bin has fared.
 type attempt struct {
 	lacking []city.ShardID // the store has the segments that are not near these shards; nil if it is not known to have any
@@ -48,6 +56,7 @@ type attempt struct {
 	at      reading.Second
 	futile  int // tries in a row after which nothing more could come
 	givenUp bool
+	done    bool // the store has all that the deleted query needs of it, which the file's name cannot say
 }
 
 // recording is a territory's dealings with the store, which has one job at a time.
@@ -90,7 +99,8 @@ func (t *Territory) openLedgers() {
 	}
 	maps.DeleteFunc(t.ledgers, func(key uint64, _ *ledger) bool { return newest[key].row == nil })
 	for key, l := range newest {
-		if t.ledgers[key] == nil {
+		// A query that is restored needs more of the same bins of arrival, so it starts afresh.
+		if old := t.ledgers[key]; old == nil || old.end(t.View.City) < l.end(t.View.City) {
 			t.ledgers[key], t.stale = &ledger{attempts: map[reading.Second]*attempt{}}, true
 		}
 		t.ledgers[key].row, t.ledgers[key].deleted = l.row, l.deleted
@@ -170,7 +180,7 @@ func (t *Territory) compare(l *ledger, from, to reading.Second, removed bool) {
 	if l.deleted != nil && removed {
 		from = to
 	} else if l.deleted != nil {
-		to = min(to, l.deleted.End(t.View.City))
+		to = min(to, l.deleted.ArrivalsEnd(t.View.City))
 	}
 	maps.DeleteFunc(l.attempts, func(bin reading.Second, _ *attempt) bool { return bin < from || t.stored.Has(key, bin, t.Place) })
 	for bin, untried := from, 0; bin < to && untried < mostUntried; bin += length {
@@ -178,8 +188,8 @@ func (t *Territory) compare(l *ledger, from, to reading.Second, removed bool) {
 			continue
 		}
 		expired, a := bin+length <= times.Retained(t.newest), l.attempts[bin]
-		if resumed := floorTo(t.View.EndOfStop(bin-times.Late()), length); expired && resumed > bin {
-			bin = resumed - length
+		if needed := t.View.NextNeededBin(bin); expired && needed > bin {
+			bin = needed - length
 			continue
 		}
 		if a == nil {
@@ -187,7 +197,10 @@ func (t *Territory) compare(l *ledger, from, to reading.Second, removed bool) {
 			continue
 		}
 		if !t.stored.HasSome(key, bin, t.Place) {
-			a.lacking = nil
+			a.lacking, a.done = nil, false
+		}
+		if a.done {
+			continue
 		}
 		// If the archive has the bin's readings, gateways make the bin from the archive.
 		archived := t.View.Cluster.Archives(bin)
@@ -244,7 +257,7 @@ func (t *Territory) nextRemake(l *ledger, before reading.Second) (from reading.S
 		return 0, nil
 	}
 	from = l.missing[first]
-	m := &remake{until: from + length, near: attemptAt(first).lacking, regions: map[string]*tally.Region{}}
+	m := &remake{until: from + length, binsEnd: l.end(t.View.City), near: attemptAt(first).lacking, regions: map[string]*tally.Region{}}
 	for i := first + 1; i < len(l.missing) && l.missing[i] == m.until && m.until+length <= min(before, from+longest) && slices.Equal(attemptAt(i).lacking, m.near); i++ {
 		m.until += length
 	}

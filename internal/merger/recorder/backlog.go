@@ -159,14 +159,14 @@ func (b *backlog) noteAwaited(m *remake) {
 func (b *backlog) moveTo(from reading.Second) { b.from, b.seconds, b.rounds = max(b.from, from), 0, 0 }
 
 // listBacklog chooses the part to work on, and returns the starts of its bins. It leaves out bins that are not over by end, and skips
-// the bins inside a stop.
+// the middle of a stop.
 func (r *Recorder) listBacklog(end reading.Second) (bins []reading.Second) {
 	b, times := &r.backlog, r.View.City.Schedule
 	last := min(times.Retained(r.newest), end-r.bin)
 	most := max(reading.Second(r.View.City.RetentionS), remakeSpan, r.bin) / r.bin
 	for b.to = b.from; b.to <= last && len(bins) < int(most); {
-		if resumed := r.View.EndOfStop(b.to-times.Late()) / r.bin * r.bin; resumed > b.to {
-			b.to = min(resumed, (last/r.bin+1)*r.bin)
+		if needed := r.View.NextNeededBin(b.to); needed > b.to {
+			b.to = min(needed, (last/r.bin+1)*r.bin)
 		} else {
 			bins, b.to = append(bins, b.to), b.to+r.bin
 		}

@@ -26,7 +26,7 @@ type check struct {
 // expected is the rows that one query should have.
 type expected struct {
 	key, firstKey uint64         // a query that is changed gets a new key, but its bins stay under its first
-	end           reading.Second // no row arrives from here on
+	end           reading.Second // of its last bin
 	absent        *history.Absent
 }
 

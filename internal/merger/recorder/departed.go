@@ -14,7 +14,8 @@ import (
 	"github.com/gridline/gridline/internal/quantile/parallel"
 )
 
-// A departed query has left the table, and its last bins may not be in the store yet. They are checked and remade like any other.
+// A departed query has left the table, and its last bins, or the late readings of those, may not be in the store yet. They are checked
+// and remade like any other.
 type departed struct {
 	*query.State                // only its outline, and not compiled
 	end          reading.Second // of its last bin
@@ -42,9 +43,14 @@ func (r *Recorder) Leave(q *query.State, newest reading.Second) {
 		r.lastBins = append(r.lastBins, q.TakeBins(min(newest, r.newest))...)
 	}
 	verified := min(r.checkFrom, r.Queries.FirstNewBin())
-	if end := (newest + 1) / r.bin * r.bin; end > max(verified, q.FirstBin(r.bin)) {
+	if end := (newest + 1) / r.bin * r.bin; end > q.FirstBin(r.bin) && r.arrivalsEnd(end) > verified {
 		r.keepDeparted(departedOf(q, q.Query, end, q.Suspended()))
 	}
+}
+
+// arrivalsEnd returns the second of arrival from which the bins before end get no more rows.
+func (r *Recorder) arrivalsEnd(end reading.Second) reading.Second {
+	return r.View.City.Schedule.ArrivalsEnd(end, r.bin)
 }
 
 func (r *Recorder) keepDeparted(d departed) {
@@ -67,7 +73,7 @@ func (r *Recorder) NoteDeleted(deleted map[string]view.Deleted) {
 		switch q, end := r.Queries.Find(d.Key), d.End(r.View.City); {
 		case !r.View.AwaitsBins(d):
 		case q != nil && q.Key <= r.Counted(): // The checks have covered it so far.
-			if isRecorded(q) && end > r.Before() {
+			if isRecorded(q) && r.arrivalsEnd(end) > r.Before() {
 				r.keepDeparted(departedOf(q, d.Query, end, q.Suspended()))
 			}
 		case r.departed[d.Key].end < end && r.Queries.MayOwn(d.Query):
@@ -162,8 +168,12 @@ func (r *Recorder) forgetDeparted(c *check) {
 		}
 	}
 	for _, d := range c.departed {
-		seen := c.wholeFrom <= d.FirstBin(r.bin) || d.end <= r.Before() || c.succeeded[d.Key]
-		if seen && d.end <= c.to && !lacking[d.Key] && d.end == r.departed[d.Key].end {
+		until := r.arrivalsEnd(d.end)
+		if c.succeeded[d.Key] { // The later generation gets the late readings.
+			until = d.end
+		}
+		seen := c.wholeFrom <= d.FirstBin(r.bin) || until <= r.Before() || c.succeeded[d.Key]
+		if seen && until <= c.to && !lacking[d.Key] && d.end == r.departed[d.Key].end {
 			delete(r.departed, d.Key)
 		}
 	}

@@ -17,3 +17,9 @@ func (s Schedule) NextArrivalBin(start, arrival, length reading.Second) reading.
 	}
 	return 0
 }
+
+// ArrivalsEnd returns the end of the last bin of arrival that the bins before end need. A bin is final only once it has a row for each
+// bin in which its readings can arrive, even if none did.
+func (s Schedule) ArrivalsEnd(end, length reading.Second) reading.Second {
+	return (end-1+s.LateOf(end-1))/length*length + length
+}

@@ -48,9 +48,14 @@ func (d Deleted) End(c *city.City) reading.Second {
 	return c.Schedule.Open(d.AtMS) / bin * bin
 }
 
-// AwaitsBins reports whether mergers may still have bins of a deleted query to write.
+// ArrivalsEnd is the end of the last bin in which late readings can be added to the query's bins.
+func (d Deleted) ArrivalsEnd(c *city.City) reading.Second {
+	return c.Schedule.ArrivalsEnd(d.End(c), reading.Second(c.HistoryBinS))
+}
+
+// AwaitsBins reports whether mergers may still have bins of a deleted query to write, or additions to them.
 func (v *View) AwaitsBins(d Deleted) bool {
-	return d.End(v.City) > max(v.Cluster.Recorded, d.FirstBin(reading.Second(v.City.HistoryBinS)))
+	return d.End(v.City) > d.FirstBin(reading.Second(v.City.HistoryBinS)) && d.ArrivalsEnd(v.City) > v.Cluster.Recorded
 }
 
 // Row returns the standing or deleted query whose row has an id, or nil.

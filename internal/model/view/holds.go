@@ -89,7 +89,7 @@ func (v *View) KeptFrom(retained reading.Second) reading.Second {
 }
 
 // EndOfStop returns the end of the time, beginning with from, in which no group has a frame. It returns from if some group may have a frame
-// of that second. Such a stop gets no bins, since it may be years long if clocks have jumped.
+// of that second.
 func (v *View) EndOfStop(from reading.Second) reading.Second {
 	end := NoHold
 	for _, g := range v.Groups {
@@ -105,4 +105,15 @@ func (v *View) EndOfStop(from reading.Second) reading.Second {
 		}
 	}
 	return end
+}
+
+// NextNeededBin returns the first bin of arrival, from a given one on, that history must have before a hold may pass it.
+//
+// The middle of a stop gets no bins, since it may be years long if clocks have jumped. But a bin that can have a reading needs all of its
+// bins of arrival. So those just after a stop's start are needed by the last bins before it, and those just before its end by the bins
+// whose late readings come after it.
+func (v *View) NextNeededBin(arrival reading.Second) reading.Second {
+	times, length := &v.City.Schedule, reading.Second(v.City.HistoryBinS)
+	resumed := v.EndOfStop(times.OldestBinTaken(arrival, length))
+	return max(arrival, times.OldestBinTaken(resumed/length*length, length))
 }

@@ -12,14 +12,13 @@ import (
 // The last span is the retention. The others lie around the start of an outage that has outlasted the retention: frames do not age while
 // their stations are stopped, and late readings may still have come for them.
 func (v *View) Kept(newest reading.Second) []SecondRange {
-	times := v.City.Schedule
+	times, bin := v.City.Schedule, reading.Second(v.City.HistoryBinS)
 	retained := times.Retained(newest)
 	spans := []SecondRange{{From: retained, Through: newest}}
 	for _, g := range v.Groups {
 		for outage := range g.Frameless {
 			if outage.From < retained && retained <= outage.Through {
-				// The bin in which the outage began is of use only as a whole, together with the whole bins in which its readings can arrive.
-				last := outage.From + times.Late() + 2*reading.Second(v.City.HistoryBinS)
+				last := times.ArrivalsEnd(outage.From/bin*bin+bin, bin) - 1 // of the bin in which the outage began
 				spans = append(spans, SecondRange{From: retained - (outage.Through - outage.From), Through: min(last, retained)})
 			}
 		}

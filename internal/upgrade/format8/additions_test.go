@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/upgrade"
@@ -29,7 +30,7 @@ func TestAnOldBinGetsTheReadingsThatArriveAfterTheUpgradeEachOnce(t *testing.T) 
 	cluster := view.Cluster{ID: "c", First: start, Recorded: bin(3), City: city.File{
 		BBox: []float64{0, 0, 0.01, 0.01}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}, HistoryBinS: int(length), LaterGracesMS: []int{300_500, 3_600_500},
 	}}
-	upgrade.Cluster(&cluster)
+	upgrade.Cluster(&cluster, nil, nil)
 	var v view.View
 	must(v.Apply(&view.Update{Cluster: &cluster}))
 	files, q := &memfiles.Store{}, &view.Query{ID: "q", Key: 1}
@@ -73,4 +74,24 @@ func TestAnOldBinGetsTheReadingsThatArriveAfterTheUpgradeEachOnce(t *testing.T) 
 	must(upgraded.Compact(t.Context(), time.Unix(int64(start), 0).AddDate(0, 0, 2), time.Time{}))
 	want(successor, 5, 4)
 	want(successor, 13, 12)
+}
+
+// 0.9.0 has committed its progress up to bin 1 and has sealed bin 4. Nobody writes further rows for a query that it deleted in bin 4.
+func TestLinksAreShortenedOnlyFromWhereTheOldReleaseStopped(t *testing.T) {
+	const start, length = reading.Second(1_799_020_800), reading.Second(300)
+	cluster := view.Cluster{ID: "c", First: start, Recorded: start + length, City: city.File{
+		BBox: []float64{0, 0, 0.01, 0.01}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}, HistoryBinS: int(length), LaterGracesMS: []int{3_600_500},
+	}}
+	old, recent := epoch.Epoch{ID: epoch.ID{Number: 1}, First: start}, epoch.Epoch{ID: epoch.ID{Number: 2}, First: start + 7*length, Version: 1}
+	upgrade.Cluster(&cluster, map[city.StationID]view.Group{0: {Epochs: []epoch.Epoch{old, recent}}},
+		map[epoch.ID]reading.Second{old.ID: start + 5*length - 1, recent.ID: start + 9*length})
+	var v view.View
+	if err := v.Apply(&view.Update{Cluster: &cluster}); err != nil {
+		t.Fatal(err)
+	}
+	row := history.Row{Start: start, Arrival: start}.Bin("q", 1, length, start+12*length)
+	format8.Relink(&v)(&row)
+	if got := (reading.SecondOf(row.NextArrivalMS) - start) / length; got != 5 {
+		t.Errorf("the first bin's next row is that of bin %d", got)
+	}
 }
