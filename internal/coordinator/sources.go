@@ -22,9 +22,13 @@ type sourceLease struct {
 }
 
 func (l *leader) renewLeases(now node.Now, renewals []lease.Renewal) {
+	sources := l.state.View.Cluster.Sources
 	for _, r := range renewals {
 		held := l.leases[r.Source]
-		if r.Check() != nil || held == nil && !view.AdmitsSource(l.state.View.Cluster.Sources, r.Source, r.Token) {
+		if r.Check() != nil || view.JudgeRenewal(sources, r.Source, r.Token) != lease.Taken {
+			continue
+		}
+		if held != nil && view.FindSource(sources, r.Source) < 0 && !lease.MayRenew(r.Token, held.token) { // It is about to be added.
 			continue
 		}
 		if held == nil {
@@ -44,7 +48,7 @@ func (l *leader) tendSources(now node.Now, b *state.Batch) {
 	was := cmp.Or(b.Cluster, &l.state.View.Cluster).Sources
 	all := slices.Clone(was)
 	for _, name := range slices.Sorted(maps.Keys(l.leases)) {
-		if token := l.leases[name].token; !view.AdmitsSource(all, name, token) {
+		if token := l.leases[name].token; view.JudgeRenewal(all, name, token) != lease.Taken {
 			delete(l.leases, name)
 		} else if view.FindSource(all, name) < 0 {
 			added := view.Source{Name: name, ID: -1, Token: token}

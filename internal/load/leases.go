@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -27,9 +28,9 @@ type Leases struct {
 	// Sender, if set, is the sender that carries the readings. No lease is renewed while it can open no stream, even if plain requests pass.
 	Sender *client.Sender
 
-	token  string
-	client *http.Client
-	noRoom sync.Once
+	token   string
+	client  *http.Client
+	refused sync.Once
 
 	mu       sync.Mutex
 	stations []string
@@ -66,9 +67,9 @@ func (l *Leases) Renew(ctx context.Context, r lease.Renewal) {
 		if len(stations) == 0 || ctx.Err() != nil {
 			return
 		}
-		status := l.post(ctx, stations[at%len(stations)], body)
+		status, detail := l.post(ctx, stations[at%len(stations)], body)
 		if status == http.StatusConflict {
-			l.noRoom.Do(func() { fmt.Fprintf(os.Stderr, "%s: %v\n", r.Source, lease.ErrNoRoom) })
+			l.refused.Do(func() { fmt.Fprintf(os.Stderr, "%s: %s\n", r.Source, detail) })
 			return
 		}
 		taken := status == http.StatusNoContent
@@ -93,21 +94,26 @@ func isCutOff(sender *client.Sender) bool {
 	return err != nil && !errors.Is(err, context.Canceled)
 }
 
-// post returns the status of the reply, or 0.
-func (l *Leases) post(ctx context.Context, station string, body []byte) int {
+// post returns the status of the reply, or 0, and why a renewal is in conflict.
+func (l *Leases) post(ctx context.Context, station string, body []byte) (status int, detail string) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(station, "/")+lease.Path, bytes.NewReader(body))
 	if err != nil {
-		return 0
+		return 0, ""
 	}
 	if l.token != "" {
 		request.Header.Set("Authorization", "Bearer "+l.token)
 	}
 	reply, err := l.client.Do(request)
 	if err != nil {
-		return 0
+		return 0, ""
 	}
-	reply.Body.Close()
-	return reply.StatusCode
+	defer reply.Body.Close()
+	problem := struct{ Detail string }{reply.Status}
+	if reply.StatusCode == http.StatusConflict {
+		const mostBytes = 4 << 10
+		_ = json.NewDecoder(io.LimitReader(reply.Body, mostBytes)).Decode(&problem) // The status will do otherwise.
+	}
+	return reply.StatusCode, problem.Detail
 }
 
 // Taken returns the sources that the cluster has been told of, in order.

@@ -37,8 +37,8 @@ func (s *Station) RenewLease(now node.Now, r lease.Renewal) lease.Outcome {
 	if s.view == nil {
 		return lease.TryAnother
 	}
-	if !view.AdmitsSource(s.view.Cluster.Sources, r.Source, r.Token) {
-		return lease.NoRoom
+	if outcome := view.JudgeRenewal(s.view.Cluster.Sources, r.Source, r.Token); outcome != lease.Taken {
+		return outcome
 	}
 	if !s.sources.add(r) || now.Mono-s.sources.leaderHeard > replyMissedAfter {
 		return lease.TryAnother
@@ -50,7 +50,7 @@ func (s *Station) RenewLease(now node.Now, r lease.Renewal) lease.Outcome {
 func (s *sources) add(r lease.Renewal) bool {
 	parts, renewals := 2*len(r.Parts), 2
 	for _, held := range s.renewals {
-		if held.Source == r.Source && held.Of == r.Of && slices.Equal(held.Parts, r.Parts) {
+		if held.Source == r.Source && held.Token == r.Token && held.Of == r.Of && slices.Equal(held.Parts, r.Parts) {
 			return true
 		}
 		weight := 1

@@ -94,3 +94,31 @@ func TestOneTokenFillsNeitherAHeartbeatNorTheListOfSources(t *testing.T) {
 		t.Errorf("there are %d sources", len(all))
 	}
 }
+
+func TestNoOtherTokenCanHideThatASourceHasDied(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	renew := func(token string) (outcome lease.Outcome) {
+		r := lease.Whole("source-buses")
+		r.Token = token
+		c.nodes[3].Do(func(now node.Now) { outcome = c.nodes[3].RenewLease(now, r) })
+		return outcome
+	}
+	keepRenewing := func(token string, want lease.Outcome, silent bool) {
+		t.Helper()
+		from := c.Second() + 6
+		for range 24 {
+			if got := renew(token); got != want && c.Second() >= from {
+				t.Fatalf("a renewal with the token %q gets %v", token, got)
+			}
+			c.Run(lease.RenewEvery)
+		}
+		c.expectNamed(-1, silent, from, c.Second()-2)
+	}
+	c.Run(3 * sec)
+	renew("buses")
+	keepRenewing("trams", lease.NotOwner, true) // from before any station knows the owner
+	keepRenewing("buses", lease.Taken, false)
+	keepRenewing("trams", lease.NotOwner, true)
+	keepRenewing("", lease.Taken, false)
+}

@@ -46,7 +46,15 @@ const (
 	Taken      Outcome = iota
 	TryAnother         // it may not reach the leader
 	NoRoom             // the cluster has too many other sources, in all or for its token
+	NotOwner           // the source is another token's
 )
+
+// MayRenew reports whether a token may renew the lease of a source that owner first named. Only
+// that token and the root may, or any sender could hide that another's source has died.
+func MayRenew(token, owner string) bool { return token == owner || token == "" }
+
+// ErrNotOwner explains NotOwner.
+var ErrNotOwner = errors.New(`this source belongs to another token, so answers will call it silent: use that token, or "gridline forget" the source`)
 
 // HasRoom reports whether a token may add a source, given how many sources it owns and how many
 // there are in all. No token but the root may own more sources than it leaves free.

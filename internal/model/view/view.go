@@ -105,18 +105,23 @@ func FindSource(all []Source, name string) int {
 	return slices.IndexFunc(all, func(s Source) bool { return s.Name == name })
 }
 
-// AdmitsSource reports whether a source is among all, or its token may add it.
-func AdmitsSource(all []Source, name, token string) bool {
+// JudgeRenewal returns Taken if a token may renew a source that is among all, or may add it.
+func JudgeRenewal(all []Source, name, token string) lease.Outcome {
 	own := 0
 	for _, s := range all {
-		if s.Name == name {
-			return true
-		}
-		if s.Token == token {
+		switch {
+		case s.Name == name && lease.MayRenew(token, s.Token):
+			return lease.Taken
+		case s.Name == name:
+			return lease.NotOwner
+		case s.Token == token:
 			own++
 		}
 	}
-	return lease.HasRoom(token, own, len(all))
+	if !lease.HasRoom(token, own, len(all)) {
+		return lease.NoRoom
+	}
+	return lease.Taken
 }
 
 // AddedGraces is a raise of late_s, to the largest of GracesMS less the grace. A raise takes two commits. After the first, each group takes

@@ -36,6 +36,8 @@ func (s *Server) MountSources(mux *access.Router, renew func(node.Now, lease.Ren
 				w.WriteHeader(http.StatusNoContent)
 			case lease.NoRoom:
 				refuse(w, http.StatusConflict, lease.ErrNoRoom.Error())
+			case lease.NotOwner:
+				refuse(w, http.StatusConflict, lease.ErrNotOwner.Error())
 			default:
 				refuse(w, http.StatusServiceUnavailable, "this station cannot reach the coordinators: try another")
 			}
