@@ -22,8 +22,8 @@ type backupCommand struct {
 
 func (*backupCommand) Help() string {
 	return `A backup holds every standing query, alert rule, ban and mask, late_s and the audit log, as JSON. It holds no readings and no tokens.
-It needs a leading coordinator, and a token that may read every webhook. If the file holds another cluster's backup, that is first
-copied to a name with its time, such as queries.20270109T070000Z.json.`
+It needs a leading coordinator, and a token that may read every webhook. If the file holds a backup of another cluster, or of changes
+that this one has lost to a snapshot, that is first copied to a name with its time, such as queries.20270109T070000Z.json.`
 }
 
 func (c *backupCommand) Run(ctx context.Context, apiClient *client.Client) error {
@@ -40,7 +40,7 @@ func (c *backupCommand) Run(ctx context.Context, apiClient *client.Client) error
 	if aside, err := b.Save(c.File); err != nil {
 		return err
 	} else if aside != "" {
-		fmt.Fprintf(os.Stderr, "%s held a backup of another cluster, which is now %s.\n", c.File, aside)
+		fmt.Fprintf(os.Stderr, "%s held a backup of another cluster, or of changes that this one may have lost. It is now %s.\n", c.File, aside)
 	}
 	return c.say(map[string]any{"file": c.File, "queries": len(b.Queries), "rules": len(b.Rules)},
 		"%s are in %s.%s", queriesAndRules(len(b.Queries), len(b.Rules)), c.File, describeNetworks(len(b.Networks), "in it"))

@@ -16,6 +16,9 @@ type dumpCommand struct {
 }
 
 func (c *dumpCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	if _, err := backup.KnownCluster(ctx, apiClient); err != nil {
+		return err
+	}
 	f, err := backup.Present(ctx, apiClient)
 	if err != nil {
 		return err

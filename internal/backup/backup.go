@@ -24,8 +24,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -35,7 +33,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/model/version"
 )
 
 // format changes only when an older program would restore a backup wrongly.
@@ -64,6 +62,8 @@ type Backup struct {
 	Banned []string `json:"banned,omitempty"` // names of stations; another cluster may accept their certificates too
 
 	Audit []api.AuditEntry `json:"audit,omitempty"` // for people to read; a restore leaves the cluster's own log as it is
+	// AuditCutShort says that Audit may lack the newest entries.
+	AuditCutShort bool `json:"audit_cut_short,omitempty"`
 
 	read bodies // the JSON of each query, rule and network as Parse found it, for Restore to check against the API's schema
 }
@@ -71,7 +71,7 @@ type Backup struct {
 // Take returns a backup of everything that had been acknowledged when it was called. It
 // fails if no coordinator leads, since the backup could then be stale.
 func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
-	status, err := apiClient.Status(ctx)
+	status, err := KnownCluster(ctx, apiClient)
 	if err != nil {
 		return nil, err
 	}
@@ -117,10 +117,21 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 	return b, nil
 }
 
+// KnownCluster returns a cluster's status. It fails if the cluster is newer than this program, which would drop the fields that it does
+// not know from its copy of a query or a rule.
+func KnownCluster(ctx context.Context, apiClient *client.Client) (api.Status, error) {
+	status, err := apiClient.Status(ctx)
+	if err == nil && status.ClusterVersion > int(version.Program.Newest) {
+		err = fmt.Errorf("the cluster has version %d and this program knows %d, so its copy could lack parts of queries and rules: use the cluster's own release", status.ClusterVersion, version.Program.Newest)
+	}
+	return status, err
+}
+
 // AddAudit adds the audit log. If it fails, the backup has the entries that could be read.
 func (b *Backup) AddAudit(ctx context.Context, apiClient *client.Client) error {
 	for e, err := range apiClient.Audit(ctx, client.AuditSearch{}) {
 		if err != nil {
+			b.AuditCutShort = !errors.Is(err, client.ErrAuditIncomplete) // which lacks only old ones
 			return err
 		}
 		b.Audit = append(b.Audit, e)
@@ -136,41 +147,6 @@ func hiddenWebhook(rule string) error {
 
 // Write encodes a backup.
 func (b *Backup) Write(w io.Writer) error { return json.NewEncoder(w).Encode(b) }
-
-// Save writes the backup to a file, which it replaces in one step, so that a failure leaves the last backup intact. Only the file's
-// owner can read it, since a webhook's URL may hold a secret. If the file held another cluster's backup, Save first copies that to
-// another name, and returns the name.
-func (b *Backup) Save(path string) (aside string, _ error) {
-	text, err := json.Marshal(b)
-	if err == nil {
-		aside, err = b.setAside(path)
-	}
-	if err != nil {
-		return "", err
-	}
-	return aside, disk.ReplacePrivate(path, append(text, '\n'))
-}
-
-// setAside copies the file at path to a name with its time, if it is a backup of another cluster, and returns that name. The other
-// cluster may have been lost, and this one be its replacement, not yet restored. A scheduled backup would then overwrite the only copy
-// of the queries with an empty one.
-func (b *Backup) setAside(path string) (aside string, _ error) {
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
-		return "", nil // there is nothing to lose, or writing fails too
-	}
-	text, err := os.ReadFile(path)
-	var old struct {
-		Cluster string    `json:"cluster"`
-		Taken   time.Time `json:"taken"`
-	}
-	_ = json.Unmarshal(text, &old)
-	if err != nil || old.Cluster == "" || old.Cluster == b.Cluster {
-		return "", err
-	}
-	extension := filepath.Ext(path)
-	aside = strings.TrimSuffix(path, extension) + "." + old.Taken.UTC().Format("20060102T150405Z") + extension
-	return aside, disk.ReplacePrivate(aside, text)
-}
 
 // Parse decodes a backup. Restore checks what is in it.
 func Parse(text []byte) (*Backup, error) {
@@ -298,7 +274,7 @@ func (b *Backup) restoreQueriesAndRules(ctx context.Context, apiClient *client.C
 	r.Networks = inPlace[networkKind]
 	r.Queries, r.Rules, r.Refused, r.Notes = inPlace[queryKind], inPlace[ruleKind], append(r.Refused, a.refusals()...), append(r.Notes, p.Notes...)
 	if idle := wanted.idleRules(); len(idle) > 0 {
-		r.Notes = append(r.Notes, fmt.Sprintf("%d rules, such as %q, are on something that none of the backup's queries answers.", len(idle), idle[0]))
+		r.Notes = append(r.Notes, fmt.Sprintf("%d rules, such as %q, are on something that none of the backup's queries answers, or on a segment that has left its map.", len(idle), idle[0]))
 	}
 	return err
 }

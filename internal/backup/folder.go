@@ -89,7 +89,7 @@ func Present(ctx context.Context, apiClient *client.Client) (*Folder, error) {
 	return f, cmp.Or(err, f.listNetworks(ctx, apiClient))
 }
 
-// findIdle finds the rules that a gateway would not accept anew, because their queries have been deleted or changed.
+// findIdle finds the rules that a gateway would not accept anew, because their queries or maps have been deleted or changed.
 func (f *Folder) findIdle() {
 	sets := map[*api.Query]labels.Set{}
 	for id, r := range f.Rules {
@@ -112,6 +112,7 @@ func (f *Folder) findIdle() {
 			}
 		}
 	}
+	f.findIdleOnMaps()
 }
 
 func (f *Folder) idleRules() []string {

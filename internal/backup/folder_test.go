@@ -50,3 +50,20 @@ func TestAMistakeInAFolderIsNeverTakenForAnAbsence(t *testing.T) {
 		}
 	}
 }
+
+func TestARuleIsKeptThoughOneOfItsSegmentsHasLeftTheMap(t *testing.T) {
+	f, err := readFiles(t, map[string]string{"all.json": `{
+		"networks": {"town": {"streets": {"type": "FeatureCollection", "features": [
+			{"type": "Feature", "id": "quay", "geometry": {"type": "LineString", "coordinates": [[0, 0], [0, 0.001]]}, "properties": {"kind": "minor"}}]}}},
+		"queries": {"roads": {"network": "town", "quantiles": [0.5], "window_s": 60, "refresh_s": 10, "epsilon": 0.01}},
+		"rules": {
+			"whole": {"query": "roads", "segments": ["quay-northbound"], "quantile": 0.5, "below_mps": 3},
+			"cut": {"query": "roads", "segments": ["quay-northbound", "closed-northbound"], "quantile": 0.5, "below_mps": 3}}}`})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.findIdle()
+	if idle := f.idleRules(); len(idle) != 1 || idle[0] != "cut" {
+		t.Errorf("the rules that are sent as idle are %v", idle)
+	}
+}

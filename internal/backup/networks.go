@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/gateway/httpapi"
+	"github.com/gridline/gridline/internal/roads"
 )
 
 // A map can be hundreds of megabytes, so a folder's networks are compared by their versions, and downloaded only to be written.
@@ -58,7 +59,26 @@ func (f *Folder) FetchMaps(ctx context.Context, apiClient *client.Client) error 
 		}
 		f.Networks[name] = &m
 	}
+	f.findIdleOnMaps()
 	return nil
+}
+
+// findIdleOnMaps adds to the idle rules those that name a segment which has left a map of the folder.
+func (f *Folder) findIdleOnMaps() {
+	indexed := map[string]*roads.Network{}
+	for id, r := range f.Rules {
+		q := f.Queries[r.Query]
+		if q == nil || len(r.Segments) == 0 || f.Networks[q.Network] == nil {
+			continue
+		}
+		if indexed[q.Network] == nil {
+			indexed[q.Network], _ = httpapi.NetworkOf(f.Networks[q.Network]) // The cluster says what is wrong with a map.
+		}
+		for i, n := 0, indexed[q.Network]; n != nil && i < len(r.Segments); i++ {
+			_, found := n.Find(r.Segments[i])
+			f.idle[id] = f.idle[id] || !found
+		}
+	}
 }
 
 // networkSteps compares the networks. A new version takes the place of the old one without ending anything.

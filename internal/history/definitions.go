@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"hash/crc32"
+	"maps"
 	"slices"
 
 	"github.com/gridline/gridline/api"
@@ -304,4 +305,25 @@ func (h *History) Defined(ctx context.Context) (map[uint64]bool, error) {
 		}
 		return nil
 	})
+}
+
+// CountOtherwise takes some queries by the first generations of the histories that they are to continue. It returns the generations whose
+// stored definitions have another filter or network. Areas are not compared, since releases and cities may draw the same one differently.
+func (h *History) CountOtherwise(ctx context.Context, queries map[uint64]*view.Query) (other map[uint64]bool, _ error) {
+	generations := slices.Sorted(maps.Keys(queries))
+	err := h.withIndex(ctx, generations, true, func(x *index) error {
+		other = map[uint64]bool{}
+		for _, first := range generations {
+			q, d := queries[first], x.of(first)
+			row, err := h.readRow(ctx, d)
+			if row != nil {
+				other[first] = row.Filter != q.Filter || row.Network != q.Network || row.Against != q.Against || (row.Course == nil) != (q.Course == nil)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return other, err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/gridline/gridline/internal/history/networkfiles"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -70,6 +71,7 @@ type segmentBatch struct {
 type SegmentFile struct {
 	name segmentFile
 	data []byte
+	maps []string // the versions that it names
 }
 
 // newSegmentFile takes the sections of each chunk, and frees them as it goes.
@@ -98,15 +100,20 @@ func newSegmentFile(generation uint64, header *segmentHeader, chunks [][]byte, s
 	for _, b := range header.Batches {
 		f.from, f.to, f.oldest = min(f.from, b.Arrival), max(f.to, b.Arrival+header.Seconds), min(f.oldest, b.Oldest)
 	}
-	return &SegmentFile{f, data}, nil
+	return &SegmentFile{f, data, header.mapVersions()}, nil
 }
 
 func checksumOf(chunk int, sections []byte) uint32 {
 	return crc32.Update(uint32(chunk+1), castagnoli, sections)
 }
 
-// WriteSegments stores a file. Its query's definition must be there already.
+// WriteSegments stores a file, after the cluster's own copies of the maps that it names. Its query's definition must be there already.
 func (h *History) WriteSegments(ctx context.Context, f *SegmentFile) error {
+	for _, version := range f.maps {
+		if err := networkfiles.KeepBeside(ctx, h.Store, h.Cluster, version); err != nil {
+			return err
+		}
+	}
 	return h.Store.Write(ctx, h.pathOf(&f.name), f.data)
 }
 

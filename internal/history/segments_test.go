@@ -9,6 +9,7 @@ import (
 	"path"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -151,5 +152,31 @@ func TestAMapGoesOnlyWhenItIsOldAndNeitherTheViewNorAnyClustersBinHasIt(t *testi
 		if left, _ := networkfiles.StoredBefore(ctx, h.Store, soon); err != nil || !slices.Equal(left, step.left) {
 			t.Errorf("%v are left, not %v (%v)", left, step.left, err)
 		}
+	}
+}
+
+func TestACopyOfAClustersFolderHasTheMapsThatItsBinsName(t *testing.T) {
+	old, ctx := newRoadFixture(t, 10, 300, 0), t.Context()
+	old.network.Versions = []view.NetworkVersion{{Version: "a"}, {Version: "b", Since: sampleStart + 900, CreatedMS: 1}, {Version: "c", Since: sampleStart + 1500, CreatedMS: 2}}
+	for _, version := range []string{"a", "c"} { // An earlier release wrote the bins of b, and kept no copy.
+		old.check(old.Store.Write(ctx, path.Join(networkfiles.Folder, version, "map.cbor.zst"), []byte(version)))
+	}
+	for start := sampleStart; start < sampleStart+3000; start += 300 {
+		old.write(time.Unix(int64(start), 0), 5, 0, tally.CellFacts{})
+	}
+	copied := &History{Store: &memfiles.Store{}, Cluster: old.Cluster}
+	for name, data := range old.Store.(*memfiles.Store).Files() {
+		if strings.HasPrefix(name, old.Cluster+"/") {
+			old.check(copied.Store.Write(ctx, name, data))
+		}
+	}
+	old.check(networkfiles.Recover(ctx, copied.Store, old.Cluster))
+	for _, version := range []string{"a", "c"} {
+		if has, err := networkfiles.Has(ctx, copied.Store, version); !has {
+			t.Errorf("the new store lacks map %s (%v)", version, err)
+		}
+	}
+	if lost, err := copied.LostMaps(ctx, map[uint64]bool{old.query.Key: true}); lost[old.query.Key] != "b" {
+		t.Errorf("the lost maps are %v (%v)", lost, err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/compactor"
+	"github.com/gridline/gridline/internal/history/networkfiles"
 	"github.com/gridline/gridline/internal/history/succession"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -186,23 +187,35 @@ func (h *queryHandlers) giveHistories(ctx context.Context, t *succession.Takeove
 			byID[q.ID], byKey[q.HistoryKey()] = q, q
 		}
 	}
+	misfits, err := h.history.misfitsOf(ctx, earlier, byID)
+	if err != nil {
+		return err
+	}
 	changes := map[string]view.Query{}
 	give := func(q *view.Query, to view.Continuation) {
 		next := *q
 		next.Continues = to
 		changes[q.ID], byID[q.ID], byKey[to.Key] = next, &next, &next
 	}
-	var refused refusals
+	var refused, mapless refusals
 	remade := t.City.Schedule.Retained(t.Now)
 	for _, asked := range r.Queries {
 		q, to := byID[asked.Query], earlier[asked.Query]
 		holder := byKey[to.Key]
+		if version := misfits.lostMaps[to.Key]; version != "" {
+			mapless.add(asked.Query, refuse(http.StatusConflict, "body.queries",
+				"the store lacks the map %s, so the bins that were matched to it are incomplete; copy the folder %s from the old cluster's store", version, networkfiles.Folder))
+		}
 		switch {
 		case q == nil:
 			refused.add(asked.Query, unknownQuery("body.queries", asked.Query))
 		case to.Key == 0:
 		case q.HistoryKey() == to.Key:
 			done.Queries++
+		case misfits.otherFilter[to.Key]:
+			refused.add(q.ID, refuse(http.StatusConflict, "body.queries",
+				"that history was recorded with other tags, filters or roads than the backup gives the query. An older gridline leaves out what it does not know: "+
+					"take the backup with the cluster's own release. Or add them to the file, remove its member histories, and restore with --replace --unedited"))
 		case holder != nil && !countsTheSame(holder, q):
 			refused.add(q.ID, refuse(http.StatusConflict, "body.queries", "that history is of query %q, which counts other readings", holder.ID))
 		case !r.Replace && q.FirstBin(reading.Second(t.City.HistoryBinS)) < remade:
@@ -219,8 +232,33 @@ func (h *queryHandlers) giveHistories(ctx context.Context, t *succession.Takeove
 	}
 	before := len(refused)
 	err = h.storeContinuations(ctx, changes, &refused)
-	done.Queries, done.Refused = max(0, done.Queries-(len(refused)-before)), refused
+	done.Queries, done.Refused = max(0, done.Queries-(len(refused)-before)), append(refused, mapless...)
 	return cmp.Or(err, h.backend.catchUp(ctx))
+}
+
+// misfits are what the store says against some histories, by their keys.
+type misfits struct {
+	otherFilter map[uint64]bool
+	lostMaps    map[uint64]string // a version that its bins name
+}
+
+// misfitsOf holds the histories that some queries are to continue against the store. A request's word is not enough, since the program
+// that made the backup may have left out fields.
+func (h *historyHandlers) misfitsOf(ctx context.Context, earlier map[string]view.Continuation, byID map[string]*view.Query) (misfits, error) {
+	queries, onNetworks := map[uint64]*view.Query{}, map[uint64]bool{}
+	for id, to := range earlier {
+		if q := byID[id]; q != nil {
+			queries[to.Key], onNetworks[to.Key] = q, q.Network != ""
+		}
+	}
+	maps.DeleteFunc(onNetworks, func(_ uint64, is bool) bool { return !is })
+	return useStore(ctx, h, func(ctx context.Context, kept *history.History) (m misfits, err error) {
+		m.otherFilter, err = kept.CountOtherwise(ctx, queries)
+		if err == nil && len(onNetworks) > 0 {
+			m.lostMaps, err = kept.LostMaps(ctx, onNetworks)
+		}
+		return m, err
+	})
 }
 
 func (h *queryHandlers) storeContinuations(ctx context.Context, changes map[string]view.Query, refused *refusals) error {

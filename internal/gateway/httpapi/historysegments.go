@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"net/http"
 	"slices"
 	"sync"
@@ -170,7 +172,10 @@ func (h *historyHandlers) numbersIn(ctx context.Context, version string, places 
 		if m == nil {
 			if loaded, _ := inspect(h.backend, func(node.Now) *gateway.Map { return h.backend.Map(version) }); loaded != nil {
 				m = loaded.Map
-			} else if m, err = networkfiles.Read(ctx, h.Store, version); err != nil {
+			} else if m, err = networkfiles.Read(ctx, h.Store, version); errors.Is(err, fs.ErrNotExist) { // It costs only its own bins.
+				h.Log.Error("the store of history lacks a map, so the bins that were matched to it are incomplete", "error", err)
+				return slices.Repeat([]int32{-1}, len(places)), nil
+			} else if err != nil {
 				return nil, err
 			}
 		}

@@ -40,6 +40,11 @@ func ReadMap(text io.Reader) (m api.NetworkMap, version string, err error) {
 	return m, version, err
 }
 
+// NetworkOf indexes a map as a gateway would.
+func NetworkOf(m *api.NetworkMap) (*roads.Network, error) {
+	return roads.New(m.Streets.Features, optionsOf(m))
+}
+
 // SetArea gives a query a feature's area, with its width_m and mixed_with, as in a collection.
 func SetArea(q *api.Query, f api.Feature) error {
 	if len(f.Properties) == 0 {

@@ -65,15 +65,19 @@ func (b *Backfiller) Advance(ctx context.Context, s *Source, kept *history.Histo
 		b.lastIn[q.HistoryKey()] = b.rounds
 	}
 	again := slices.DeleteFunc(slices.Clone(due), func(q *view.Query) bool { return b.passed[q.HistoryKey()] <= from })
-	absent, err := s.absentRows(ctx, kept, again, from, to, func(*view.Query) (firstBin, end reading.Second) { return 0, to })
-	if err != nil {
-		return false, err
-	}
-	ends, err := s.writeBins(ctx, kept, due, from, to, func(some []*view.Query, bins []history.Bin) []history.Bin {
-		stored := func(row history.Bin) bool {
-			return absent.Of(row.Generation) != nil && !absent.Of(row.Generation).Take(row.Row())
+	var ends progress
+	err = s.withRaises(func() error {
+		absent, err := s.absentRows(ctx, kept, again, from, to, func(*view.Query) (firstBin, end reading.Second) { return 0, to })
+		if err != nil {
+			return err
 		}
-		return s.oldOnes(some, slices.DeleteFunc(bins, stored))
+		ends, err = s.writeBins(ctx, kept, due, from, to, func(some []*view.Query, bins []history.Bin) []history.Bin {
+			stored := func(row history.Bin) bool {
+				return absent.Of(row.Generation) != nil && !absent.Of(row.Generation).Take(row.Row())
+			}
+			return s.oldOnes(some, slices.DeleteFunc(bins, stored))
+		})
+		return err
 	})
 	if err != nil {
 		return false, err

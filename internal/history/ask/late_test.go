@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -61,5 +62,24 @@ func TestAQuestionCountsNoReadingThatArrivesAfterItsCutoffThoughTheArchiveHasIt(
 	p := w.period(4*past.Hour, 6*past.Hour, api.HistoryRequest{StepS: int64(bin)})
 	for step, a := range w.ask(Question{Query: wide, Period: p})[:4] {
 		w.check(wide, p, step, &a.Answer, a.CutoffMS)
+	}
+}
+
+// The coordinators were put back to a snapshot from before the raise, and a restore may have raised late_s again since.
+func TestTheArchiveIsReadByItsOwnLateSIfTheViewLacksARaise(t *testing.T) {
+	for _, raisedAgain := range []bool{false, true} {
+		w := newWorld(t, 1_000_500)
+		want := w.ask(Question{Query: wide, Period: w.period(0, 12*bin, api.HistoryRequest{StepS: int64(bin)})})
+		c := *w.Archive.City
+		c.Schedule = schedule.New(500, 60, c.RetentionS).Raised(5, monday)
+		if raisedAgain {
+			c.Schedule = c.Schedule.Raised(1000, w.Open)
+		}
+		w.Archive.City = &c
+		for step, a := range w.ask(Question{Query: wide, Period: w.period(0, 12*bin, api.HistoryRequest{StepS: int64(bin)})}) {
+			if !a.Complete() || a.Count != want[step].Count {
+				t.Errorf("step %d has %d readings, and is %+v", step, want[step].Count, a)
+			}
+		}
 	}
 }

@@ -52,10 +52,17 @@ func (s *Source) mendDeleted(ctx context.Context, kept *history.History, standin
 }
 
 func (s *Source) mendSpan(ctx context.Context, kept *history.History, queries []*view.Query, ends progress, from, to reading.Second) error {
-	if err := s.mendSegments(ctx, kept, queries, ends, from, to); err != nil {
-		return err
-	}
-	c, queries := s.Archive.City, withBins(queries)
+	return s.withRaises(func() error {
+		if err := s.mendSegments(ctx, kept, queries, ends, from, to); err != nil {
+			return err
+		}
+		return s.mendRows(ctx, kept, withBins(queries), ends, from, to)
+	})
+}
+
+// mendRows is mendSegments for the other queries.
+func (s *Source) mendRows(ctx context.Context, kept *history.History, queries []*view.Query, ends progress, from, to reading.Second) error {
+	c := s.Archive.City
 	length := reading.Second(c.HistoryBinS)
 	list, err := s.absentRows(ctx, kept, queries, from, to, func(q *view.Query) (firstBin, end reading.Second) {
 		return q.FirstBin(length), cmp.Or(ends[q.HistoryKey()], to)

@@ -56,6 +56,14 @@ type Answer struct {
 
 // Answer returns an answer for each step or, if the question names segments, for each segment within each step. It reports its progress, from 0 to 1.
 func (s *Source) Answer(ctx context.Context, q Question, progress func(float64)) (answers []Answer, _ error) {
+	err := s.withRaises(func() (err error) {
+		answers, err = s.answerOnce(ctx, q, progress)
+		return err
+	})
+	return answers, err
+}
+
+func (s *Source) answerOnce(ctx context.Context, q Question, progress func(float64)) ([]Answer, error) {
 	c := s.Archive.City
 	window, isWindow := q.Period.(Window)
 	s.emptyBefore = isWindow && window.End > s.Cluster.First

@@ -37,7 +37,10 @@ func (f *SegmentFiller) Backfill(ctx context.Context, s *Source, kept *history.H
 			continue
 		}
 		var done reading.Second
-		done, err = f.fill(ctx, s, kept, q, view.NoHold, from, min(end, from/day*day+day))
+		err = s.withRaises(func() (err error) {
+			done, err = f.fill(ctx, s, kept, q, view.NoHold, from, min(end, from/day*day+day))
+			return err
+		})
 		if f.done == nil {
 			f.done = progress{}
 		}

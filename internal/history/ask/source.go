@@ -134,6 +134,27 @@ func (s *Source) again(f func() error) error {
 	}
 }
 
+// An unknownRaise is a raise of late_s that a file or a merger states, and the source's schedule lacks. The view may be about to learn
+// of it. Or it never will, because the coordinators were put back to a snapshot from before it.
+type unknownRaise struct{ schedule.Grace }
+
+func (unknownRaise) Error() string { return "the readings were saved under a longer late_s" }
+
+// withRaises calls f, which must take the schedule from the source each time. If f meets a raise that the schedule lacks, withRaises adds
+// it and calls f anew. To allow for more late readings than could come is safe, and to allow for fewer would leave some out.
+func (s *Source) withRaises(f func() error) error {
+	for {
+		err := f()
+		raise, met := errors.AsType[unknownRaise](err)
+		if !met {
+			return err
+		}
+		a, c := *s.Archive, *s.Archive.City
+		c.Schedule = c.Schedule.Including(raise.Grace)
+		s.Archive, a.City = &a, &c
+	}
+}
+
 // scan counts a selection, oldest hours first.
 func scan[B comparable](ctx context.Context, s *Source, sel *selection[B]) error {
 	const readsInBatch = 256
@@ -263,7 +284,7 @@ func (s *Source) read(ctx context.Context, l *archive.Listing, want archive.Want
 			if earlier := g.From < s.Cluster.First; earlier && b.From < s.Cluster.First && !s.earlierLate {
 				unknownLate = errEarlierLate
 			} else if !earlier && b.From >= s.Cluster.First && times.LateOf(g.From) < g.Delay {
-				unknownLate = errors.New("the city's late_s has just been raised")
+				unknownLate = unknownRaise{g}
 			}
 		}
 		add(b)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/history/networkfiles"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -195,7 +196,7 @@ func (t *Takeover) checkFit(ctx context.Context, p *Plan) error {
 	return nil
 }
 
-// Claim takes the history from its owner. Of two clusters that do so at once, at most one succeeds, since each looks for the other after it has written.
+// Claim takes the history from its owner, with the maps in its folders. Of two clusters that do so at once, at most one succeeds, since each looks for the other after it has written.
 func (t *Takeover) Claim(ctx context.Context, p *Plan) error {
 	owner := p.Earlier[len(p.Earlier)-1].Cluster
 	claim := ownerPath(owner, claimPrefix+t.Cluster.ID)
@@ -208,6 +209,11 @@ func (t *Takeover) Claim(ctx context.Context, p *Plan) error {
 	}
 	if len(claimsAmong(after.entries)) > 1 && !t.Cluster.Succession.Has(owner) {
 		return cmp.Or(t.Store.Remove(ctx, claim), refusef("another cluster is taking over the history of cluster %s too: stop that one, and restore again", owner))
+	}
+	for _, folder := range p.Earlier {
+		if err := networkfiles.Recover(ctx, t.Store, folder.Cluster); err != nil {
+			return err
+		}
 	}
 	claimant := t.Cluster
 	claimant.Succession = p.Succession

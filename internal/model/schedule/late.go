@@ -45,6 +45,18 @@ func (s Schedule) OldestTaken(arrival reading.Second) reading.Second {
 // CountedFrom returns the first cut-off that counts the readings of a second of arrival.
 func (s Schedule) CountedFrom(arrival reading.Second) int64 { return s.SealTime(arrival) }
 
+// Including returns a schedule that takes all readings which this one or some raise does.
+func (s Schedule) Including(raise Grace) Schedule {
+	s.later = slices.Clone(s.later)
+	i, found := slices.BinarySearchFunc(s.later, raise.Delay, func(g Grace, delay reading.Second) int { return cmp.Compare(g.Delay, delay) })
+	if found {
+		s.later[i].From = min(s.later[i].From, raise.From)
+	} else {
+		s.later = slices.Insert(s.later, i, raise)
+	}
+	return s
+}
+
 // Raised returns a schedule in which the seconds from a given second on have a longer late_s. A late_s that is not longer changes nothing.
 func (s Schedule) Raised(late, from reading.Second) Schedule {
 	if late > s.Late() {
