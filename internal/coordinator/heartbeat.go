@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/gridline/gridline/internal/coordinator/catalog"
 	"github.com/gridline/gridline/internal/coordinator/nodes"
@@ -90,13 +91,16 @@ func (l *leader) takeReport(now node.Now, m *nodes.Member, h *wire.Heartbeat) {
 }
 
 // timeFor returns the reply to a node that asks for the time: that of the centre's clocks, and for a merger the stations' time
-// too.
+// too, and whether their disks have room to spare.
 func (l *leader) timeFor(now node.Now, m *nodes.Member) *wire.CentreTime {
 	reply := &wire.CentreTime{Millis: l.registry.CentreTime(now)}
 	if m.Role == view.Merger {
 		if millis, known := l.catalog.StationTime(now); known {
 			reply.Stations = millis
 		}
+		reply.SpareRoom = !slices.ContainsFunc(l.registry.Present(now, view.Station), func(s *nodes.Member) bool {
+			return s.Load != nil && !s.Load.Starting && !s.Load.SpareRoom
+		})
 	}
 	return reply
 }

@@ -28,6 +28,7 @@ type harness struct {
 	onFail func(error) // if nil, a merger that stops fails the test
 
 	heartbeatLag, centresSkew time.Duration // by which the stations' time is behind at the coordinator, and the centre's is ahead
+	spareRoom                 bool          // the stations' disks have it
 
 	t      testing.TB
 	rand   *rand.Rand
@@ -254,7 +255,7 @@ func (h *host) subscribe() {
 		h.call(func(now node.Now) { h.merger.Receive(now, "gateway", &wire.SubscribeAnswers{}) })
 		millis := origin.Millis() + h.now.Milliseconds()
 		h.call(func(now node.Now) {
-			h.merger.Receive(now, "coordinator", &wire.CentreTime{Stations: millis - h.heartbeatLag.Milliseconds(), Millis: millis + h.centresSkew.Milliseconds()})
+			h.merger.Receive(now, "coordinator", &wire.CentreTime{Stations: millis - h.heartbeatLag.Milliseconds(), Millis: millis + h.centresSkew.Milliseconds(), SpareRoom: h.spareRoom})
 		})
 		h.after(time.Second, h.subscribe)
 	}

@@ -15,12 +15,15 @@ func (m *Merger) newRecorder(e *engine) *recorder.Recorder {
 		Env: m.env, Name: m.config.Name, Log: m.config.Log,
 		View: m.view, Layout: e.layout.ID, Territory: e.index, Queries: e.queries, Source: m.source, Delivered: m.clock.NewestDelivered, Workers: e.workers,
 		HasRoom: func() bool { return m.historyStatus().WaitingBytes < m.memory.unbuilt }, RemakeBytes: m.config.MemoryLimit / 4,
+		SpareRoom: m.stationsHaveSpareRoom,
 	}
 	if m.config.Store != nil {
 		c.History = &history.History{Store: m.config.Store, Cluster: m.view.Cluster.ID, Log: m.config.Log, Upgrade: m.rowUpgrade()}
 	}
 	return recorder.New(c)
 }
+
+func (m *Merger) stationsHaveSpareRoom() bool { return m.spareRoom }
 
 func (m *Merger) newArchiver(e *engine) *recorder.Archiver {
 	first := m.view.Layouts[e.layout.ID].Territories[e.index].Mergers[0]

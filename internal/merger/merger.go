@@ -94,6 +94,8 @@ const tick = 100 * time.Millisecond
 
 // A Merger is a node.Role. It holds what its engines share, and routes messages to them.
 type Merger struct {
+	spareRoom bool // as in the last wire.CentreTime
+
 	oldData
 	config     Config
 	memory     memoryShares

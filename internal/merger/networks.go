@@ -25,7 +25,7 @@ func (m *Merger) newNetworks(e *engine) *network.Territory {
 		Env: m.env, View: m.view, Clock: &m.clock, Source: m.source, Budget: m.budget, Maps: m.maps, Outbox: m.tables,
 		Place: table.Source{Layout: e.layout.ID, Territory: e.index, Territories: len(e.layout.Territories)}, Shards: e.territory.Homes(),
 		Workers: e.workers, Clocks: e.clocks, MaxUncounted: m.memory.unbuilt,
-		OldestEnd: query.OldestEnd, SureFrom: e.answers.sureFrom,
+		SpareRoom: m.stationsHaveSpareRoom, OldestEnd: query.OldestEnd, SureFrom: e.answers.sureFrom,
 		Deadline: func(q *view.Spec, cutoff reading.Second, since int64, behind bool) int64 {
 			times := &m.clock.Schedule
 			patienceEnd := max(cutoff.Millis()+times.Wait(q.Patience), times.Cutoff(cutoff, 0)+minWait)

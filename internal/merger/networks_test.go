@@ -423,3 +423,25 @@ func TestRandomFaultsCostANetworkTimeButNeverARightRow(t *testing.T) {
 		})
 	}
 }
+
+func TestANetworkQueryTakesNoMoreMemoryWhileTheStoreIsAway(t *testing.T) {
+	t.Parallel()
+	w, a := newNetworkHarness(t, options{seed: 18, bin: 10}, 0)
+	w.hot = 300
+	r := a.addQuery(view.Spec{Window: 10, Refresh: 10})
+	mostFor := func(seconds int) (bytes int) {
+		for range seconds {
+			w.run(1)
+			bytes = max(bytes, r.usage.Bytes)
+		}
+		return bytes
+	}
+	usual := mostFor(40)
+	w.config.Store.(*memfiles.Store).SetBefore(func(string, string) error { return io.ErrClosedPipe })
+	if most := mostFor(100); most > usual*5/4 {
+		t.Errorf("it grew from %d bytes to %d", usual, most)
+	}
+	w.config.Store.(*memfiles.Store).SetBefore(nil)
+	w.run(30)
+	a.wantHistory(r, 140)
+}

@@ -128,3 +128,48 @@ func TestEachBinThatASuspensionCostsIsAnnouncedBeforeItsFramesAreReleased(t *tes
 		t.Error("the queries were to lose only some of their bins")
 	}
 }
+
+func TestFramesAreHeldForSuspendedQueriesUntilADiskIsShort(t *testing.T) {
+	t.Parallel()
+	for _, getsShort := range []bool{false, true} {
+		w, queries := overrun(t)
+		w.spareRoom = true
+		w.run(800)
+		if given := w.hosts["a"].load()[0].GivenUp; len(given) > 0 || w.second()-w.view.Cluster.Recorded < 100 {
+			t.Fatalf("the frames of %d s are held, and it has given up %+v", w.second()-w.view.Cluster.Recorded, given)
+		}
+		if getsShort {
+			w.spareRoom = false
+			w.run(100)
+			if w.view.Cluster.Recorded < origin+800 {
+				t.Errorf("the frames of %d s are still held", w.second()-w.view.Cluster.Recorded)
+			}
+			continue
+		}
+		w.backgroundLag = 0
+		w.run(100)
+		for _, r := range queries {
+			w.wantBins(r.Key, 5, 800)
+		}
+	}
+}
+
+func TestFramesAreHeldForASuspendedNetworkQueryWhileTheDisksHaveRoom(t *testing.T) {
+	t.Parallel()
+	w, a := newNetworkHarness(t, options{seed: 11, bin: 60, retention: 20}, 0)
+	w.short, w.spareRoom, w.hot, w.config.MemoryLimit = true, true, 1500, 1<<20
+	w.backgroundLag = 300 * time.Millisecond
+	w.start("a")
+	historyHarness{harness: w}.commitRecorded()
+	r := a.addQuery(view.Spec{Window: 60, Refresh: 60})
+	w.run(190)
+	var h wire.Heartbeat
+	w.hosts["a"].merger.FillHeartbeat(w.hosts["a"].clock(), &h)
+	if !strings.Contains(h.Merger.History, "no room") {
+		t.Errorf("the merger reports %q", h.Merger.History)
+	}
+	w.config.MemoryLimit = 1 << 30
+	w.start("a")
+	w.run(30)
+	a.wantHistory(r, 120)
+}

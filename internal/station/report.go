@@ -58,7 +58,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		s.computeRates(now, func(count int) int { return int(float64(count)/span.Seconds() + 0.5) })
 	}
 	load := s.load.rates
-	load.AwaitsArchive, load.ShortOfRoom = s.frames.Full(), s.frames.ShortOfRoom()
+	load.AwaitsArchive, load.ShortOfRoom, load.SpareRoom = s.frames.Full(), s.frames.ShortOfRoom(), s.frames.HasSpareRoom()
 	load.PendingHandoffs = max(s.frames.PendingHandoffs(), s.arrivals.PendingHandoffs(), s.old.Len())
 	load.Unheard, load.DiskFails = s.frames.Unheard(), s.diskError() != nil
 	for _, g := range s.groups {

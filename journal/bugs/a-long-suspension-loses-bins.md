@@ -26,9 +26,13 @@ T has no bound and the disks have one. A full disk refuses new readings, which c
 The archive is no exception: it is more disk, which the operator may give.
 
 **What that does not prove,** as an independent check found: that each bin which is given up had to be. The line is drawn at the retention, and not where the disks fill, and both mergers of a pair work on the same bins.
-So a suspension that ends can cost bins which the disks had room to wait for, as the one of 800 s in the test does. Holding frames until a station is short of room would save those. It has not been built.
+So a suspension that ends can cost bins which the disks had room to wait for, as the one of 800 s in the test does. An independent check of clients' records then lost 1,413 of 1,800 bins beside disks with 60 GB free.
 
-So the loss is announced, in this order. The status warns once a missing bin is half the retention old, while turning the archive on still saves it. A bin that reaches the end of the retention is noted in the store, from which answers get the reason `suspended`.
+**The second fix.** Each station reports whether half of its disk or 8 GB is free, and the leader tells the mergers whether all have. While they have, no bin of a suspended query is given up for being slow, be it of areas or of segments.
+The line lies well before the one at which stations shed, since giving up and releasing take minutes. A station or leader of 0.10.0 reports nothing, which counts as short.
+It costs the disks' spare room, and meanwhile other queries' bins that are missing and older than the retention wait behind those. `TestFramesAreHeldForSuspendedQueriesUntilADiskIsShort` and `TestFramesAreHeldForASuspendedNetworkQueryWhileTheDisksHaveRoom` show it.
+
+Once a disk is short the loss is announced, in this order. The status warns once a missing bin is half the retention old, while turning the archive on still saves it. A bin that reaches the end of the retention is noted in the store, from which answers get the reason `suspended`.
 Only then does the merger's report pass it. That report names it, and the commit that releases its frames has the audit entry. Before, an overrun lane's bins were passed at once, even those that the stations still kept.
 
 `TestEachBinThatASuspensionCostsIsAnnouncedBeforeItsFramesAreReleased` replaces the test that demanded every bin, with the same queries and times. It demands that each bin is either there or announced. `TestBinsThatAreGivenUpGetAnAuditEntryWithTheCommitThatReleasesTheirFrames` has the coordinators' part.

@@ -23,6 +23,26 @@ type Want struct {
 	// Needs, if set, asks for Columns in place of rows. It returns the fields that are needed of some readings.
 	Needs    func(past.Extent, past.Reach) past.Fields
 	AllTimes bool // their times are needed too, if anything is
+	// Elsewhere, if set, says which seconds can be had from another source if their file is damaged.
+	Elsewhere *Elsewhere
+}
+
+// Elsewhere is the seconds that a reader can also get from the stations, and the files of them that it has found damaged.
+type Elsewhere struct {
+	From    reading.Second
+	damaged []string
+}
+
+// knows reports whether an earlier read has found a file damaged.
+func (e *Elsewhere) knows(c choice) bool { return e != nil && slices.Contains(e.damaged, c.file.path) }
+
+// takes notes a damaged file, and reports whether some of its seconds can be had.
+func (e *Elsewhere) takes(c choice) bool {
+	if e == nil || c.To <= e.From || c.file.imported() {
+		return false
+	}
+	e.damaged = append(e.damaged, c.file.path)
+	return true
 }
 
 func (w *Want) hasAnyCell(first, last grid.Cell) bool {
@@ -128,7 +148,8 @@ func (l *Listing) HasPiece(e past.Extent) bool {
 // Read gives take what the archive has of a want, in several blocks that it must not keep. It returns the extents that the archive lacks.
 // A damaged file is logged, and counts as out of reach.
 //
-// The error matches fs.ErrNotExist if a file has been compacted since it was listed. The caller must then begin again with a new listing.
+// The error matches fs.ErrNotExist if a file has been compacted since it was listed, or is damaged and has seconds of want.Elsewhere. The
+// caller must then begin again with a new listing. Those seconds are then among the ones that the archive lacks.
 func (l *Listing) Read(ctx context.Context, want Want, take func(*past.Block)) (gaps []past.Extent, _ error) {
 	files, err := l.filesOf(ctx, want.Extent)
 	if err != nil {
@@ -136,14 +157,29 @@ func (l *Listing) Read(ctx context.Context, want Want, take func(*past.Block)) (
 	}
 	a := l.archive
 	chosen, gaps := choose(want.Extent, files)
+	var again error
 	for _, c := range chosen {
 		want.Extent = c.Extent
-		if err := a.unlessRewritten(ctx, c.file, a.read(ctx, c.file, &want, take)); errors.Is(err, errDamaged) {
+		if want.Elsewhere.knows(c) {
+			from := max(c.From, want.Elsewhere.From)
+			if before := (past.Extent{Home: c.Home, From: c.From, To: min(from, c.To)}); before.Valid() {
+				take(past.OutOfReach(before, a.City.Schedule))
+			}
+			if from < c.To {
+				gaps = append(gaps, past.Extent{Home: c.Home, From: from, To: c.To})
+			}
+		} else if err := a.unlessRewritten(ctx, c.file, a.read(ctx, c.file, &want, take)); errors.Is(err, errDamaged) {
 			a.Log.Error("passed over a file of the archive", "file", c.file.path, "error", err)
 			take(past.OutOfReach(want.Extent, a.City.Schedule))
+			if want.Elsewhere.takes(c) {
+				again = fs.ErrNotExist
+			}
 		} else if err != nil {
 			return nil, err
 		}
+	}
+	if again != nil {
+		return nil, again
 	}
 	return gaps, nil
 }

@@ -2,6 +2,7 @@ package ask
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/gridline/gridline/api"
@@ -81,5 +82,20 @@ func TestTheArchiveIsReadByItsOwnLateSIfTheViewLacksARaise(t *testing.T) {
 				t.Errorf("step %d has %d readings, and is %+v", step, want[step].Count, a)
 			}
 		}
+	}
+}
+
+func TestTheStationsStandInForFilesThatHaveRotted(t *testing.T) {
+	w := newWorld(t)
+	last := w.Cluster.Archive.Before - monday
+	for name, data := range w.files.Files() {
+		if strings.Contains(name, "/recent/") {
+			copy(data[4:], make([]byte, 200))
+			w.must(w.files.Write(t.Context(), name, data))
+		}
+	}
+	w.checkAll(wide, w.period(last-bin, last, api.HistoryRequest{StepS: int64(bin)}))
+	if got := statuses(w.ask(Question{Query: wide, Period: w.period(last-2*past.Hour, last-2*past.Hour+bin, api.HistoryRequest{})})); got != "i" {
+		t.Errorf("a rotten file from before the retention answers %s", got)
 	}
 }

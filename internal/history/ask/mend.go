@@ -90,3 +90,12 @@ func (s *Source) mendRows(ctx context.Context, kept *history.History, queries []
 	}
 	return kept.PurgeWritten(ctx, written)
 }
+
+// MendBetween is Mend for some bins of arrival, without waiting for their span to end. It leaves no note, so Mend looks at them again.
+func (s *Source) MendBetween(ctx context.Context, kept *history.History, queries []*view.Query, from, to, span reading.Second) (err error) {
+	for from = max(from, s.oldestDay()); from < to && err == nil; from = from/span*span + span {
+		end := min(to, from/span*span+span)
+		err = cmp.Or(s.mendSpan(ctx, kept, queries, nil, from, end), s.mendDeleted(ctx, kept, queries, from, end))
+	}
+	return err
+}

@@ -218,6 +218,7 @@ func (sel *selection[B]) count(ctx context.Context, s *Source, listing func() (*
 func (sel *selection[B]) read(ctx context.Context, s *Source, listing func() (*archive.Listing, error), want archive.Want, bounds past.Bounds, begin func(pane.Binning[B], *archive.Want) func(*past.Block)) error {
 	const mostTries = 4
 	own := want.Extent
+	want.Elsewhere = &archive.Elsewhere{From: s.retained()}
 	var imported importedSeconds
 	binning := sel.binning
 	binning.Of = func(second, arrival reading.Second) (none B, _ bool) {
@@ -306,6 +307,11 @@ func (s *Source) read(ctx context.Context, l *archive.Listing, want archive.Want
 	return cmp.Or(err, ctx.Err(), unknownLate)
 }
 
+// retained returns the first second of arrival that the stations still keep.
+func (s *Source) retained() reading.Second {
+	return max(s.Cluster.First, min(s.Cluster.Archive.Before, s.Archive.City.Schedule.Retained(s.Open)))
+}
+
 // fill gives take a block for every second of an extent that the archive lacks. Time before the cluster is empty or missing, seconds
 // that the stations still keep are asked of the mergers, and all others are missing.
 func (s *Source) fill(ctx context.Context, rest past.Extent, cells []grid.Cell, bounds past.Bounds, take func(*past.Block)) {
@@ -325,8 +331,7 @@ func (s *Source) fill(ctx context.Context, rest past.Extent, cells []grid.Cell, 
 	if !s.Cluster.UnknownPast {
 		pass(past.Unwatched(upTo(s.Cluster.First)))
 	}
-	retained := max(s.Cluster.First, min(s.Cluster.Archive.Before, c.Schedule.Retained(s.Open)))
-	pass(past.OutOfReach(upTo(retained), c.Schedule))
+	pass(past.OutOfReach(upTo(s.retained()), c.Schedule))
 	deadline := time.Now().Add(s.Patience)
 	for try := 0; upTo(s.Open).Valid() && ctx.Err() == nil; {
 		var b *past.Block

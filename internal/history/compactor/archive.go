@@ -46,7 +46,7 @@ func (t *archiveTask) plan(now node.Now) work {
 			a.Expire(ctx, hour, s.Cluster.Archive.Days),
 			a.Compact(ctx, hour, s.Cluster.ArchiveLead.Behind...),
 			a.TidyImported(ctx, t.importsSince),
-			t.mend(ctx, s, kept))
+			t.mend(ctx, s, kept, func(standing []*view.Query) error { return s.Mend(ctx, kept, standing, t.pace.Span) }))
 		if err != nil {
 			t.failures, t.retryAt = t.failures+1, now.Mono+t.pace.Archive<<min(t.failures, 6)
 		} else {
@@ -56,16 +56,57 @@ func (t *archiveTask) plan(now node.Now) work {
 	}
 }
 
-func (t *archiveTask) mend(ctx context.Context, s *ask.Source, kept *history.History) error {
-	standing, err := t.NoteDeletions(ctx, kept, t.Env.CatchUp(ctx) == nil) // or a span could be passed without a query that was just deleted
+// mend gives a source its memory, and calls work with the standing queries.
+func (h *Handle) mend(ctx context.Context, s *ask.Source, kept *history.History, work func(standing []*view.Query) error) error {
+	standing, err := h.NoteDeletions(ctx, kept, h.Env.CatchUp(ctx) == nil) // or a span could be passed without a query that was just deleted
 	if err != nil {
 		return err
 	}
-	t.Env.WithMemory(func(bytes int) {
+	h.Env.WithMemory(func(bytes int) {
 		s.Memory = bytes
-		err = s.Mend(ctx, kept, standing, t.pace.Span)
+		err = work(standing)
 	})
 	return err
+}
+
+// A catchUpTask makes the bins that expired while the archive still waited for their readings, as after a long outage of some stations.
+// Mergers leave those to the archive, and the archiveTask would come to them only after up to two spans.
+type catchUpTask struct {
+	*Handle
+	pace Pace
+
+	begun bool
+	from  reading.Second // the first bin that may be of that kind, or 0
+}
+
+func (t *catchUpTask) plan(now node.Now) work {
+	if !t.hasArchive(now) {
+		return nil
+	}
+	v := t.Gateway.View()
+	bin, times := reading.Second(v.City.HistoryBinS), &v.City.Schedule
+	archived, expired := v.Cluster.Archive.Before/bin*bin, times.Retained(times.Open(t.Gateway.Millis(now)))/bin*bin
+	if !t.begun { // The archive may have caught up during another gateway's term.
+		t.begun, t.from = true, max(min(archived, expired)/t.pace.Span*t.pace.Span, v.Cluster.First/bin*bin)
+	} else if t.from == 0 && archived < expired {
+		t.from = archived
+	}
+	from, to, next := t.from, min(archived, expired+bin), archived
+	if archived >= expired {
+		next = 0
+	}
+	if from == 0 || to <= from {
+		t.from = min(t.from, next)
+		return nil
+	}
+	s, kept := t.source(now), t.history()
+	return func(ctx context.Context) (time.Duration, error) {
+		err := t.mend(ctx, s, kept, func(standing []*view.Query) error { return s.MendBetween(ctx, kept, standing, from, to, t.pace.Span) })
+		if err == nil {
+			t.from = next
+		}
+		return pauseAfter(err, time.Second, t.pace.Archive)
+	}
 }
 
 // A backfillTask makes the old bins of the queries that ask for them.

@@ -98,6 +98,7 @@ func (c *Compactor) newTerm(now node.Now, number int64) *term {
 		{task: newBackfillTask(h), goal: "backfill history"},
 		{task: &binsTask{Handle: h, pace: c.pace}, goal: "compact history", dueAt: now.Mono + c.pace.Bins},
 		{task: &archiveTask{Handle: h, pace: c.pace}, goal: "tidy the archive", dueAt: now.Mono + c.pace.Archive},
+		{task: &catchUpTask{Handle: h, pace: c.pace}, goal: "make the bins that waited for the archive"},
 	}}
 	t.ctx, t.cancel = context.WithCancel(c.ctx)
 	return t

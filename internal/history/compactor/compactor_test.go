@@ -10,20 +10,24 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A gateway is a node without queries, whose leader writes records and nothing else. Its work runs when the test says.
+// A gateway is a node whose leader writes records and nothing else. Its work runs when the test says.
 type gateway struct {
 	view    view.View
 	now     node.Now
 	files   memfiles.Store
 	waiting []func()
+	queries []*view.Query
 	*Compactor
 }
 
@@ -45,11 +49,14 @@ func (g *gateway) Ready(node.Now) error                { return nil }
 func (g *gateway) Millis(now node.Now) int64           { return now.Wall }
 func (g *gateway) HeardMasks() []view.SecondRange      { return nil }
 func (g *gateway) QueriesRevision() int64              { return 0 }
-func (g *gateway) Standing(bool) iter.Seq[*view.Query] { return slices.Values([]*view.Query{}) }
 func (g *gateway) Locked(f func(node.Now) error) error { return f(g.now) }
 func (g *gateway) CatchUp(context.Context) error       { return nil }
 func (g *gateway) WithMemory(work func(int))           { work(0) }
 func (g *gateway) Go(work, then func())                { g.waiting = append(g.waiting, work, then) }
+
+func (g *gateway) Standing(backfillsOnly bool) iter.Seq[*view.Query] {
+	return slices.Values(slices.DeleteFunc(slices.Clone(g.queries), func(q *view.Query) bool { return backfillsOnly && q.BackfillFrom == 0 }))
+}
 
 func (g *gateway) Call(_ context.Context, r *control.Request) (*control.Reply, error) {
 	if w := r.WriteRecord; w != nil {
@@ -140,5 +147,28 @@ func TestAStoreThatHangsIsProbed(t *testing.T) {
 	g.run(10 * time.Second)
 	if !g.StoreFails() {
 		t.Error("the store is not reported")
+	}
+}
+
+func TestBinsThatExpiredDuringAnOutageAreMadeAsSoonAsTheArchiveHasThem(t *testing.T) {
+	g := newGateway(t)
+	c, stuck := g.view.City, monday+600
+	box := c.Grid.Box
+	g.queries = []*view.Query{{ID: "q", Key: 1, Created: (stuck - 1).Millis(), Spec: view.Spec{Area: [][][]grid.Point{{{box.Min, {X: box.Max.X, Y: box.Min.Y}, box.Max}}}}}}
+	g.view.Cluster.Archive, g.now.Wall = view.Archive{Days: 1, Before: stuck}, stuck.Millis()
+	g.giveDuty("g", 1)
+	g.run(75 * time.Minute)
+	for from := stuck; from < stuck+4500; from += 300 {
+		for _, b := range past.Blocks(c, from, from+300, nil) {
+			if err := (&archive.Archive{Store: &g.files, Cluster: "c", City: c}).Write(t.Context(), b); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	g.view.Cluster.Archive.Before = stuck + 4500
+	g.run(10 * time.Second)
+	made := map[reading.Second]bool{}
+	if err := g.handle.Folder("c").Recorded(t.Context(), stuck, stuck+900, func(b *history.Bin) { made[b.Start()] = true }); err != nil || len(made) != 3 {
+		t.Errorf("of the three bins that have expired, %d are made (%v)", len(made), err)
 	}
 }

@@ -36,6 +36,8 @@ func (t *Territory) passBin(q *query) {
 func (t *Territory) binIfDue(now node.Now, q *query) {
 	l, end := t.ledgers[q.HistoryKey()], q.bin+t.binLength()
 	switch {
+	case q.remake == nil && q.bin != 0 && end <= t.newest && t.storeIsAway(): // Its lots count against the query, and a remake can write it later.
+		t.passBin(q)
 	case l == nil || q.bin == 0 || q.binning != nil || end > t.newest+1 || q.isOver():
 	case q.bin < t.firstBin(l) || l.checkedTo >= end && t.stored.Has(q.HistoryKey(), q.bin, t.Place):
 		t.passBin(q)
@@ -44,7 +46,7 @@ func (t *Territory) binIfDue(now node.Now, q *query) {
 	case q.remake == nil && (q.suspended() || t.newest >= end+binLinger):
 		t.passBin(q)
 	case q.remake != nil && t.cannotRemake(q):
-		l.tried(q.bin, t.newest, false)
+		l.tried(q.bin, t.newest, q.suspended() && t.SpareRoom()).cramped = q.suspended()
 		t.passBin(q)
 	case q.remake != nil || l.checkedTo >= end && t.failure == nil && t.checkedAt+1 >= end+t.lead(now):
 		t.binIfCounted(q, l)

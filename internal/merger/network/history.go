@@ -24,6 +24,7 @@ import (
 const (
 	checkEvery  = 3  // while the store lacks a bin
 	remakeAfter = 5  // the last try of a bin that still lacks something
+	slowStore   = 15 // after which a job of the store may never end
 	partnerLead = 10 // by which the first merger of a pair writes before the second
 )
 
@@ -54,7 +55,8 @@ type attempt struct {
 	lacking []city.ShardID // the store has the segments that are not near these shards; nil if it is not known to have any
 	needs   []city.ShardID // the shards that the lacking segments need
 	at      reading.Second
-	futile  int // tries in a row after which nothing more could come
+	futile  int  // tries in a row after which nothing more could come
+	cramped bool // the merger had no room for the last try
 	givenUp bool
 	done    bool // the store has all that the deleted query needs of it, which the file's name cannot say
 }
@@ -68,8 +70,9 @@ type recording struct {
 	stale     bool                    // something has been written since, or a query has come
 
 	busy    bool
-	writes  []func() // that wait for their turn
-	failure error    // of the last job
+	began   reading.Second // when the last job did
+	writes  []func()       // that wait for their turn
+	failure error          // of the last job
 	givenUp wire.GivenUp
 }
 
@@ -159,9 +162,14 @@ func (t *Territory) useStore() {
 	})
 }
 
+// storeIsAway reports whether the store fails or hangs.
+func (t *Territory) storeIsAway() bool {
+	return t.failure != nil || t.busy && t.newest >= t.began+slowStore
+}
+
 func (t *Territory) inBackground(work func(context.Context) error, then func(error)) {
 	var err error
-	t.busy = true
+	t.busy, t.began = true, t.newest
 	t.Env.Background(func() { err = work(context.Background()) }, func(node.Now) {
 		if err != nil && t.failure == nil {
 			t.Log.Error("cannot write the history of segments; its bins are made again later", "error", err)
@@ -277,7 +285,7 @@ func (l *ledger) tried(bin, now reading.Second, mayCome bool) *attempt {
 		l.attempts[bin] = new(attempt)
 	}
 	a := l.attempts[bin]
-	a.at, a.futile = now, a.futile+1
+	a.at, a.futile, a.cramped = now, a.futile+1, false
 	if mayCome {
 		a.futile = 0
 	}
@@ -323,7 +331,10 @@ func (t *Territory) Problem() (problem string, missing int) {
 	for _, key := range slices.Sorted(maps.Keys(t.ledgers)) {
 		l := t.ledgers[key]
 		for _, bin := range l.missing {
-			if a := l.attempts[bin]; a != nil && a.lacking != nil && a.futile == 0 && bin < t.View.City.Schedule.Retained(t.newest) {
+			if a := l.attempts[bin]; a != nil && a.cramped {
+				problem = fmt.Sprintf("The mergers have no room to make the history of %.100q. Its bins will be given up once a station's disk is short of room. "+
+					"To save them, turn the archive on, or make room for the query.", l.row.ID)
+			} else if a != nil && a.lacking != nil && a.futile == 0 && bin < t.View.City.Schedule.Retained(t.newest) {
 				problem = fmt.Sprintf("The history of %.100q waits for readings near %s.", l.row.ID, a.lacking[0].Name())
 			}
 			if bin+t.binLength()+reading.Second(history.WriteTime.Seconds()) <= t.newest {

@@ -41,7 +41,8 @@ type Config struct {
 	MaxUncounted int // bytes of blocks that may wait to be matched
 
 	// Follows reports whether this merger is the second of its pair, and the first is alive.
-	Follows func(node.Now) bool
+	Follows   func(node.Now) bool
+	SpareRoom func() bool // whether the stations' disks can hold frames for bins that the merger has no room to make
 
 	// Deadline and OldestEnd apply the same rules as for the merger's other queries. Deadline returns when a window with the
 	// given cut-off is answered although it is incomplete, if its readings have been sought since the given time.

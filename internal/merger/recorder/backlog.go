@@ -30,7 +30,7 @@ type backlog struct {
 	counted uint64         // the backlog covers only the queries up to this key
 
 	// The seconds that have passed, and the rounds of remakes that have begun, since the part last got a row or the store last failed.
-	seconds, rounds int
+	seconds, rounds, slowRounds int
 
 	awaitedTo map[uint64]reading.Second // by first key: the second of arrival before which this sweep has found the query's rows to wait
 	end       reading.Second            // of this sweep, once it has found a wait; otherwise 0
@@ -156,7 +156,9 @@ func (b *backlog) noteAwaited(m *remake) {
 }
 
 // moveTo advances the backlog to a second, never back, and restarts the counts that lead to giving a part up.
-func (b *backlog) moveTo(from reading.Second) { b.from, b.seconds, b.rounds = max(b.from, from), 0, 0 }
+func (b *backlog) moveTo(from reading.Second) {
+	b.from, b.seconds, b.rounds, b.slowRounds = max(b.from, from), 0, 0, 0
+}
 
 // listBacklog chooses the part to work on, and returns the starts of its bins. It leaves out bins that are not over by end, and skips
 // the middle of a stop.
@@ -181,7 +183,7 @@ func (r *Recorder) listBacklog(end reading.Second) (bins []reading.Second) {
 func (r *Recorder) passBacklog(c *check) bool {
 	b := &r.backlog
 	from, awaited := b.firstMissing(c, r.isExcused)
-	hopeless := b.rounds >= backlogRounds && b.seconds >= r.backlogPatience()
+	hopeless := b.rounds >= backlogRounds && b.seconds >= r.backlogPatience() && (b.slowRounds >= backlogRounds || !r.SpareRoom())
 	r.reviewSuspended(c, hopeless)
 	if hopeless && from < b.to && r.givingUp.toNote == nil {
 		r.giveUpUnreadable(c)

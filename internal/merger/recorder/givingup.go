@@ -54,7 +54,8 @@ func (r *Recorder) isExcused(e *expected, arrival reading.Second) bool {
 }
 
 // reviewSuspended warns of suspended queries whose missing rows are half way to the end of the retention. For rows that have
-// reached the end it prepares the note that gives them up, if the slow lane is overrun or the backlog is hopeless.
+// reached the end it prepares the note that gives them up, if the slow lane is overrun and a disk is short, or the
+// backlog is hopeless.
 func (r *Recorder) reviewSuspended(c *check, hopeless bool) {
 	g, retention := &r.givingUp, reading.Second(r.View.City.RetentionS)
 	note := &suspensionNote{GivenUp: wire.GivenUp{Suspended: true}, firstKeys: map[uint64]bool{}, firstBin: query.LastSecond}
@@ -69,7 +70,7 @@ func (r *Recorder) reviewSuspended(c *check, hopeless bool) {
 			continue
 		}
 		lost := reading.Second(0)
-		if r.isOverrun(e.key) {
+		if r.mustLetGo(e.key) {
 			lost = c.city.Schedule.Retained(r.newest) + 1
 		} else if hopeless {
 			lost = r.backlog.to
@@ -94,7 +95,8 @@ func (r *Recorder) reviewSuspended(c *check, hopeless bool) {
 		g.toNote = note
 	}
 	if late > 0 {
-		g.warning = fmt.Sprintf("The history of %d suspended queries, such as %.100q, falls behind. Unless it can be made as fast as time passes, bins that are over %v old will be given up. "+
+		g.warning = fmt.Sprintf("The history of %d suspended queries, such as %.100q, falls behind. Unless it can be made as fast as time passes, bins that are over %v old will be given up "+
+			"once a station's disk is short of room. "+
 			"To save them, turn the archive on, or make room for the queries.", late, example, time.Duration(retention)*time.Second)
 	}
 }

@@ -8,7 +8,8 @@ import (
 )
 
 // A lane runs one remake at a time. The slow lane is for queries that the merger has had no room for, so that no other bins wait behind theirs. It takes
-// one core, and keeps one cell's index of each query. The backlog waits for the slow lane only while the lane works faster than time passes.
+// one core, and keeps one cell's index of each query. The backlog waits for the slow lane while the stations' disks have room to spare, or
+// the lane works faster than time passes.
 type lane struct {
 	isSlow bool
 
@@ -19,7 +20,8 @@ type lane struct {
 	remadeTo   reading.Second // the end of the last remake's span
 	remakesEnd reading.Second // where this round of remakes ends; without an end, new rows would keep the lane from returning to old ones
 
-	behind int // by how many seconds its remakes have taken longer than they span
+	behind int  // by how many seconds its remakes have taken longer than they span
+	lagged bool // it has been overrun while the disks had room to spare, and has not been idle since
 }
 
 // slowShare limits the slow lane to an eighth of RemakeBytes.
@@ -45,7 +47,7 @@ func (r *Recorder) find(key uint64) (*query.State, *lane) {
 func (l *lane) begin(m *remake) {
 	l.toRemake = m
 	if len(m.queries) == 0 {
-		l.behind = 0
+		l.behind, l.lagged = 0, false
 	} else {
 		l.behind = max(l.behind, 0) - int(m.to-m.from)
 	}
@@ -58,11 +60,22 @@ func (l *lane) tick(patience int) {
 	}
 }
 
-// isOverrun reports whether a query's bins take too long to make. Holding frames for such bins would fill the stations' disks.
+// isOverrun reports whether a query's bins take too long to make. Holding frames for such bins would in the end fill the stations' disks.
 func (r *Recorder) isOverrun(key uint64) bool {
 	if r.slow.behind <= r.backlogPatience() {
 		return false
 	}
 	_, l := r.find(key)
 	return l.isSlow
+}
+
+// mustLetGo reports whether a query's expired bins are to be given up, because they take too long and a station's disk is short of room.
+// What has been held while there was room goes at once, since the lane may not count as overrun again for a long time.
+func (r *Recorder) mustLetGo(key uint64) bool {
+	overrun := r.isOverrun(key)
+	if r.SpareRoom() {
+		r.slow.lagged = r.slow.lagged || overrun
+		return false
+	}
+	return overrun || r.slow.lagged
 }

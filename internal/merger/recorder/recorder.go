@@ -64,6 +64,7 @@ type Config struct {
 	Delivered   func() reading.Second // the newest second of which any group has sent a frame
 	Workers     int
 	HasRoom     func() bool // for more bins to wait for the store
+	SpareRoom   func() bool // whether the stations' disks can hold frames for bins that take too long to make
 	RemakeBytes int         // the most that one remake may take: two thirds for its rows and queries, and a third for the frames that it reads
 }
 

@@ -178,7 +178,9 @@ func (r *Recorder) nextRemake(l *lane, wanted iter.Seq2[*query.State, history.Ro
 	m := &remake{from: next, gaps: map[past.Extent]*past.Block{}, awaited: map[city.StationID]string{}}
 	if next == query.LastSecond {
 		m.from, l.remakesEnd = oldest, r.newest
-		if !l.isSlow {
+		if l.isSlow {
+			r.backlog.slowRounds++
+		} else {
 			r.backlog.rounds++
 		}
 	}

@@ -76,6 +76,8 @@ type Seen struct {
 type CentreTime struct {
 	Millis   int64
 	Stations int64 `cbor:",omitempty"` // for a merger: the stations' time, if the leader knows it
+	// SpareRoom tells a merger that every running station has reported StationLoad.SpareRoom.
+	SpareRoom bool `cbor:",omitempty"`
 }
 
 // TurnedAway says who has wrongly taken a coordinator for the leader since its last heartbeat: which nodes, and whether any caller of its

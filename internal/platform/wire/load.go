@@ -28,6 +28,7 @@ type StationLoad struct {
 	DiskFails       bool        `cbor:"41,keyasint,omitempty"` // its last write of the log or of frames has failed
 	Starting        bool        `cbor:"45,keyasint,omitempty"` // it has no view yet, and says only what its limits are
 	ShortOfRoom     bool        `cbor:"44,keyasint,omitempty"` // its frames are about to fill its disk
+	SpareRoom       bool        `cbor:"55,keyasint,omitempty"` // its disk can hold frames for the bins of suspended queries
 	AwaitsArchive   bool        `cbor:"30,keyasint,omitempty"` // it sheds all readings, because frames that wait for the store have nearly filled its disk
 
 	Rejected int      `cbor:"42,keyasint,omitempty"` // readings that were called late, early, expired or invalid

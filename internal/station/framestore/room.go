@@ -16,10 +16,15 @@ import (
 // free, and less than 256 MB.
 func (st *Store) ShortOfRoom() bool { return st.shortOfRoom }
 
+// HasSpareRoom reports whether the disk can hold frames for bins that may never be made in time: half of it is free, or 8 GB.
+func (st *Store) HasSpareRoom() bool { return !st.noSpareRoom }
+
 func (st *Store) measureRoom() {
 	const enough = 256 << 20 // lasts for the seconds until the stations shed, at any rate that they can take
+	const plenty = 8 << 30   // lasts for the minutes until mergers have given up bins, and their frames are released
 	free, total := disk.Space(st.folder)
 	st.shortOfRoom = total > 0 && free-int64(st.writes.queuedBytes) < min(total/4, enough)
+	st.noSpareRoom = free <= min(total/2, plenty)
 }
 
 // starvation counts the time in which a nearly full disk has had no new frame.

@@ -89,6 +89,7 @@ type Store struct {
 	segments    []segment      // the segments that are no longer written to, oldest first
 	newest      reading.Second
 	shortOfRoom bool // as Store.ShortOfRoom
+	noSpareRoom bool // the opposite of Store.HasSpareRoom, at the last measurement
 	starvation  starvation
 	full        bool // as Store.Full
 	// Once the disk has been nearly full, the frames before this second are no longer held for history (see HeldFrom).
