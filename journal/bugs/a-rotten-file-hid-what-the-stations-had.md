@@ -11,6 +11,6 @@ Fixed. Broken promise.
 **Fix.** A reader that meets a damaged file begins again, and asks the mergers for the seconds that the stations keep, as it does for a file that is missing. The file is still mended by the check before the expiry.
 Checking every file in each search would read the archive's last hour twelve times over, and still leave minutes.
 
-**Cost.** Such a read begins twice.
+**Cost.** Such a read begins twice. [A file that vanishes later](a-file-that-vanishes-is-not-reported.md) is another bug.
 
 **Test.** `TestTheStationsStandInForFilesThatHaveRotted`.

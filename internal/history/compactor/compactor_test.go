@@ -6,11 +6,13 @@ import (
 	"iter"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -170,5 +172,28 @@ func TestBinsThatExpiredDuringAnOutageAreMadeAsSoonAsTheArchiveHasThem(t *testin
 	made := map[reading.Second]bool{}
 	if err := g.handle.Folder("c").Recorded(t.Context(), stuck, stuck+900, func(b *history.Bin) { made[b.Start()] = true }); err != nil || len(made) != 3 {
 		t.Errorf("of the three bins that have expired, %d are made (%v)", len(made), err)
+	}
+}
+
+func TestAFileThatVanishesIsReported(t *testing.T) {
+	known.Bug(t, "a-file-that-vanishes-is-not-reported")
+	g := newGateway(t)
+	var log strings.Builder
+	g.handle.Log = slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	g.giveDuty("g", 1)
+	g.importTwoFiles(t, monday)
+	g.importTwoFiles(t, monday+86400)
+	g.run(time.Hour)
+	for name := range g.files.Files() {
+		if from, to := history.SecondsOfFile(name); from == monday && to != 0 {
+			if err := g.files.Remove(t.Context(), name); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	log.Reset()
+	g.run(7 * time.Hour)
+	if log.Len() == 0 {
+		t.Error("a day's bins are gone, and nothing has said so")
 	}
 }
