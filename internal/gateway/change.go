@@ -8,6 +8,9 @@ import (
 // A changed query has a new ring, and the mergers answer no more of its old windows. So a cursor begins with a gap for each earlier
 // generation that its subscriber has not read to the end. These gaps come from the query's row, so every gateway can give them,
 // even one that started after the change.
+//
+// A subscriber has one position for all of a query's generations. A gateway that hears of a change late has streamed the old generation
+// past the hand-over, and the next generation then goes on after those windows.
 
 // continues reports whether r is the ring of a later generation of old's query. old may be nil. If so, it gives each of old's subscribers
 // that wants r a cursor on it, which goes on from where that subscriber has read.
@@ -32,7 +35,7 @@ func (g *Gateway) offerRelabelled(relabelled []*arrival) {
 		again := map[string]*windowRing{}
 		for _, a := range relabelled {
 			if r := a.ring; s.subscribes(r) && !s.subscribes(a.old) {
-				s.attach(r, s.start(r), Position{After: r.firstEnd - 1, Key: r.key})
+				s.attach(r, s.start(r), r.firstEnd-1)
 				again[r.ID] = r
 			}
 		}
@@ -55,7 +58,7 @@ func (c *cursor) firstMissed() (*view.Generation, reading.Second) {
 		if i == 0 { // it stands for all before it
 			key = r.FirstKey()
 		}
-		read := max(c.earlier.of(key), c.subscriber.wantsAfter(r, key, r.FirstCreated()))
+		read := max(c.earlier, c.subscriber.wantsAfter(r, key, r.FirstCreated()))
 		if first := endAfter(read, g.FirstEnd, g.Refresh); first <= g.Until {
 			return g, first
 		}
@@ -73,13 +76,32 @@ func (c *cursor) readEarlier(e *Event) {
 	g, first := c.firstMissed()
 	*e = Event{Query: c.ring.as(g), Gap: Changed, GapFrom: first}
 	e.Answer.End = g.Until - (g.Until-first)%reading.Second(g.Refresh)
-	c.earlier = Position{After: max(c.earlier.After, g.Until), Key: max(c.earlier.Key, g.Key)}
+	c.earlier = max(c.earlier, g.Until)
 }
 
 // position returns how far the cursor has read its query, in whichever generation.
-func (c *cursor) position() Position {
+func (c *cursor) position() reading.Second {
 	if c.next == c.ring.FirstEnd {
 		return c.earlier
 	}
-	return Position{After: c.next - c.ring.step(), Key: c.ring.Key} // no further, since another generation may have windows in between
+	return max(c.earlier, c.next-c.ring.step()) // no further, since another generation may have windows in between
 }
+
+// begin passes over the windows that the subscriber has had of earlier generations. That is known only at the cursor's first turn,
+// since their cursors come before it.
+func (c *cursor) begin() {
+	c.begun, c.earlier = true, max(c.earlier, c.subscriber.leftAfter(c.ring))
+	c.next = max(c.next, c.ring.after(c.earlier))
+}
+
+// handOver passes the position of a cursor that has ended to the query's next cursor, which may come only when the query matches again.
+func (c *cursor) handOver() {
+	if r := c.ring; c.successor != nil {
+		c.successor.earlier = max(c.successor.earlier, c.position())
+	} else if r.deleted && r.ending.reason == Relabelled {
+		c.subscriber.noteLeft(r.ID, Position{After: c.position(), Key: r.key})
+	}
+}
+
+// hasGeneration reports whether a key, which a subscriber has read under the query's id, is of this generation or an earlier one.
+func (q *Query) hasGeneration(key uint64) bool { return q.FirstKey() <= key && key <= q.Key }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
@@ -203,4 +204,62 @@ func TestAQueryThatWasMadeAheadAndChangedOnTimeRepeatsNoWindowAfterAnotherChange
 	h.put(q)
 	h.answer(16, 17, q)
 	h.expect(h.subscribe(Subscription{Offset: offset}), "q ok 16-17")
+}
+
+// lateChange has a subscriber read a query up to window 20, and returns the generation that took over after window 14.
+func lateChange(t *testing.T, refresh int) (h *harness, old, next view.Query, s *Subscriber) {
+	h, old, s = begin(t)
+	h.answer(11, 20, old)
+	h.expect(s, "q ok 11-20")
+	return h, old, h.changed(old, 14, refresh), s
+}
+
+func TestAChangeThatIsHeardOfLateRepeatsNoWindow(t *testing.T) {
+	h, old, q, s := lateChange(t, 1)
+	h.answer(21, 22, old)
+	h.put(q)
+	h.answer(15, 25, q)
+	h.expect(s, "q ok 21-22, q ok 23-25")
+}
+
+func TestASubscriberThatResumesFromAGatewayThatMissedAChangeRepeatsNoWindow(t *testing.T) {
+	h, old, q, _ := lateChange(t, 1)
+	h.put(q)
+	h.answer(15, 25, q)
+	h.expect(h.subscribe(Subscription{AfterOf: map[string]Position{"q": {After: testStart + 20, Key: old.Key}}}), "q ok 21-25")
+}
+
+func TestTheGapOfAGenerationThatWasNeverSeenRepeatsNoWindow(t *testing.T) {
+	h, old, q, s := lateChange(t, 1)
+	q = h.changed(q, 22, 1)
+	h.put(q)
+	h.answer(23, 24, q)
+	for _, s := range []*Subscriber{s, h.subscribe(Subscription{AfterOf: map[string]Position{"q": {After: testStart + 20, Key: old.Key}}})} {
+		h.expect(s, "q gap 21-22, q ok 23-24")
+	}
+}
+
+func TestAPositionOutlastsAGenerationWithALongerRefresh(t *testing.T) {
+	h, _, q, s := lateChange(t, 7)
+	h.put(q)
+	q = h.changed(q, 16, 1)
+	h.put(q)
+	h.answer(17, 22, q)
+	h.expect(s, "q ok 21-22")
+}
+
+func TestAQueryThatIsHeardLateToHaveLeftAndMatchedAgainRepeatsNoWindow(t *testing.T) {
+	h := newHarness(t, 500)
+	labelled := func(q view.Query, road string) view.Query {
+		q.Request = fmt.Appendf(nil, `{"labels": {"road": %q}}`, road)
+		h.put(q)
+		return q
+	}
+	selector, _ := labels.ParseSavedSelector("road=main")
+	q := labelled(h.newQuery("q", 1, 1), "main")
+	s := h.subscribe(Subscription{Selector: selector, LastGaps: true})
+	h.answer(1, 20, q)
+	q = labelled(h.changed(labelled(h.changed(q, 12, 1), "side"), 14, 1), "main")
+	h.answer(15, 22, q)
+	h.expect(s, "q ok 1-20, q ok 21-22")
 }

@@ -141,12 +141,9 @@ func (c *cursor) readLastGap(e *Event) {
 	*e = Event{Query: &r.Query, Gap: r.ending.reason, GapFrom: c.next}
 	c.next = r.after(c.lastGapUntil())
 	e.Answer.End = c.next - r.step()
-	if e.Gap == Relabelled {
-		c.subscriber.noteLeft(r.ID, e.Position())
-	}
 }
 
-// noteLeft remembers the end of the last gap of a query that may match again.
+// noteLeft remembers how far a query that may match again has been read.
 func (s *Subscriber) noteLeft(id string, at Position) {
 	if s.left == nil {
 		s.left = map[string]Position{}
@@ -159,14 +156,10 @@ func (s *Subscriber) noteLeft(id string, at Position) {
 // leftAfter returns how far a query that matches again had been read when it left the stream. Its final gap
 // covered the windows that were waiting then, and the present generation may have the same windows.
 func (s *Subscriber) leftAfter(r *windowRing) reading.Second {
-	if s.sub.Selector == nil || r.Changed == nil {
-		return 0
+	if read := s.left[r.ID]; r.hasGeneration(read.Key) {
+		return read.After
 	}
-	read := cmp.Or(s.left[r.ID], s.sub.AfterOf[r.ID])
-	if read.Key < r.FirstKey() || read.Key >= r.key {
-		return 0
-	}
-	return min(read.After, reading.SecondOf(r.created))
+	return 0
 }
 
 // keepOnlyRemains frees the answers of the dropped rings from which some subscriber has yet to read a last gap.

@@ -204,7 +204,7 @@ func (x *Expander) segmentsOf(whole *Event) []roads.Segment {
 // isNew reports whether a row has a window that the subscriber has not had, and cuts the others from a gap.
 func (x *Expander) isNew(e *Event) bool {
 	read := x.From.Within
-	if read.Left == 0 || e.Row.Left < read.Left || e.Query.Key != x.From.Key || e.firstEnd() > read.Through || versionHash(e.Row.Map) != read.Version {
+	if read.Left == 0 || e.Row.Left < read.Left || !e.Query.hasGeneration(x.From.Key) || e.firstEnd() > read.Through || versionHash(e.Row.Map) != read.Version {
 		return true
 	}
 	e.GapFrom = endAfter(read.Through, e.firstEnd(), e.Query.Refresh)

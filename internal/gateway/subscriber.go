@@ -77,11 +77,12 @@ type cursor struct {
 	inSubscriber, inRing int32 // indexes in their cursors
 
 	queued   bool
+	begun    bool // it has had a turn
 	held     bool // the subscriber has read another generation, which may have replaced this one
 	wentBack bool // the subscriber has read a greater key under this id, so only Position.Made can show that this query is unread
 
-	earlier   Position // how far the query's earlier generations have been read
-	successor *cursor  // on the next generation, once the query has been changed
+	earlier   reading.Second // how far the query's earlier generations have been read
+	successor *cursor        // on the next generation, once the query has been changed
 
 	yieldsAfter reading.Second // unless it is 0, the query has matched again, and later windows are another cursor's
 }
@@ -139,18 +140,18 @@ func (g *Gateway) Subscribe(now node.Now, sub Subscription) (*Subscriber, error)
 	g.subscribers = append(g.subscribers, s)
 	s.cursors, s.dues = make([]*cursor, 0, len(rings)), make([]reading.Second, 0, len(rings))
 	for _, r := range s.missedEndings() {
-		s.attach(r, s.start(r), Position{})
+		s.attach(r, s.start(r), 0)
 	}
 	for i, r := range rings {
 		prefetch.At(rings[min(i+8, len(rings)-1)])
 		if !s.subscribes(r) {
 			continue
 		}
-		next, earlier := s.start(r), Position{}
+		next, earlier := s.start(r), reading.Second(0)
 		if _, hasPosition := sub.AfterOf[r.ID]; sub.Live && !hasPosition {
 			millis := g.clock.Millis(now)
 			next = max(next, r.current(millis))
-			earlier = Position{After: min(next-1, reading.SecondOf(millis)), Key: r.key}
+			earlier = min(next-1, reading.SecondOf(millis))
 		}
 		s.attach(r, next, earlier)
 	}
@@ -194,8 +195,10 @@ func (s *Subscriber) wantsAfter(r *windowRing, key uint64, created int64) readin
 	if key < own.Key { // It may be another query, which has the id of one in an earlier cluster.
 		own.Made = s.sub.Offset.Made
 		own = own.ofQueryMade(created)
+	} else if r.hasGeneration(own.Key) {
+		own.Key = key
 	}
-	return max(s.sub.After, shared.ofQueryMade(created).of(key)-r.delay, own.of(key), s.leftAfter(r))
+	return max(s.sub.After, shared.ofQueryMade(created).of(key)-r.delay, own.of(key))
 }
 
 // offer adds cursors for queries that have just appeared, to the subscribers that include them. Each goes through the shorter list, its own or theirs.
@@ -222,11 +225,11 @@ func (g *Gateway) offer(added []*windowRing) {
 
 func (s *Subscriber) attachIfSubscribed(r *windowRing) {
 	if r != nil && s.subscribes(r) {
-		s.attach(r, s.start(r), Position{})
+		s.attach(r, s.start(r), 0)
 	}
 }
 
-func (s *Subscriber) attach(r *windowRing, next reading.Second, earlier Position) *cursor {
+func (s *Subscriber) attach(r *windowRing, next, earlier reading.Second) *cursor {
 	c := &cursor{subscriber: s, next: next, earlier: earlier, inSubscriber: int32(len(s.cursors))}
 	c.joinRing(r)
 	c.wentBack = r.key < s.sub.AfterOf[r.ID].Key
@@ -269,9 +272,7 @@ func (s *Subscriber) Confirm() {
 }
 
 func (s *Subscriber) detach(c *cursor) {
-	if next := c.successor; next != nil {
-		next.earlier = c.position()
-	}
+	c.handOver()
 	s.cursors[len(s.cursors)-1].inSubscriber = c.inSubscriber
 	s.cursors, s.dues = swapOut(s.cursors, c.inSubscriber), swapOut(s.dues, c.inSubscriber)
 	s.gateway.cursors--
@@ -327,6 +328,9 @@ func (s *Subscriber) Read(events []Event) (n int) {
 	for n < len(events) && s.head < len(s.ready) {
 		s.prefetch()
 		c := s.ready[s.head]
+		if !c.begun {
+			c.begin()
+		}
 		if c.readable() {
 			s.read(c, &events[n])
 			if c.ring.tables != nil || c.ring.deleted {

@@ -7,7 +7,7 @@ import httpx
 import pytest
 
 from gridline.gateways import Gateways
-from gridline.subscription import RELABELLED, Position, Subscription
+from gridline.subscription import Position, Subscription
 
 
 def watch(*windows: tuple[int, int]) -> list[tuple[int, int]]:
@@ -47,7 +47,7 @@ def test_a_generation_greater_than_all_before_starts_afresh() -> None:
 
 def test_a_query_that_matches_again_repeats_no_window_of_its_gap_at_a_gateway_that_was_not_told_of_it() -> None:
     position = Position()
-    assert position.advance({"generation": 1, "status": "gap", "reason": RELABELLED, "first_end_ms": 1000, "end_ms": 5000}, True)
+    assert position.advance({"generation": 1, "status": "gap", "first_end_ms": 1000, "end_ms": 5000}, True)
     assert not position.advance({"generation": 2, "status": "ok", "end_ms": 5000}, False)
     gap = {"generation": 3, "status": "gap", "first_end_ms": 5000, "end_ms": 9000}
     assert position.advance(gap, False) and gap["first_end_ms"] == 6000
@@ -70,3 +70,15 @@ def test_a_subscription_outlasts_its_tokens_limits_and_a_proxy(refusal: int) -> 
     gateways = Gateways(["http://first", "http://full"], None, None, 10)
     gateways.http_for_stream = lambda: httpx.Client(transport=httpx.MockTransport(serve))
     assert [answer.end.timestamp() for answer in Subscription(gateways, ["q"], None, 2, 1)] == [1, 2]
+
+
+def test_a_gateway_that_was_not_told_the_position_cannot_take_a_changed_query_back() -> None:
+    position = Position()
+    windows = [(1, 5000), (2, 4000), (2, 6000)]
+    assert [position.advance({"generation": generation, "status": "ok", "end_ms": end_ms}, False) for generation, end_ms in windows] == [True, False, True]
+
+
+def test_a_window_that_was_cut_short_goes_on_in_the_next_generation() -> None:
+    position = Position()
+    rows = [{"generation": generation, "status": "ok", "end_ms": 5000, "network_version": "v", "rows_left": left} for generation, left in [(1, 2), (2, 2), (2, 1), (2, 0)]]
+    assert [position.is_new(row, True) for row in rows] == [True, False, True, True]

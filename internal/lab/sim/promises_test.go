@@ -222,7 +222,7 @@ func (c *cluster) audit() {
 			if !sub.subscribesTo(q) {
 				continue
 			}
-			stream := c.record.Subscribe(q.acked, 0)
+			stream := c.record.Subscribe(q.acked, sub.beginsAfter(q))
 			for _, a := range sub.got[q] {
 				stream.Got(a)
 			}

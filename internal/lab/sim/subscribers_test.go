@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -140,6 +141,9 @@ func (c *cluster) take(sub *subscriber, q *query, a api.Answer) {
 	if !dropRepeats(sub, q, &last, &a) {
 		return
 	}
+	if before := sub.lastBefore(q); !sub.byOffset && cmp.Or(a.FirstEndMS, a.EndMS) <= before.Millis() {
+		c.violation("%s goes back from %.0f to %.0f in its next generation", a.Query, at(before.Millis()), at(cmp.Or(a.FirstEndMS, a.EndMS)))
+	}
 	sub.last[a.Query] = last
 	sub.got[q] = append(sub.got[q], a)
 	if a.Reason == string(gateway.Changed) {
@@ -155,6 +159,23 @@ func (sub *subscriber) lastOf(q *query) reading.Second {
 		return reading.SecondOf(got[len(got)-1].EndMS)
 	}
 	return 0
+}
+
+// lastBefore returns the end of the last window that a subscriber got of a query's earlier generations, or 0.
+func (sub *subscriber) lastBefore(q *query) (last reading.Second) {
+	for q = q.replaces; q != nil; q = q.replaces {
+		last = max(last, sub.lastOf(q))
+	}
+	return last
+}
+
+// beginsAfter returns the time after which a subscriber must get every window of a generation.
+// One that has resumed by an offset alone may have been sent earlier ones again.
+func (sub *subscriber) beginsAfter(q *query) int64 {
+	if got := sub.got[q]; sub.byOffset && len(got) > 0 {
+		return min(sub.lastBefore(q).Millis(), cmp.Or(got[0].FirstEndMS, got[0].EndMS)-1)
+	}
+	return sub.lastBefore(q).Millis()
 }
 
 // subscribesTo reports whether a subscriber must get a query's answers.

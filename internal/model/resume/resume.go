@@ -19,24 +19,23 @@ type Position struct {
 	version string  // of the network of the last answer
 	rowsMS  []int64 // by RowsLeft: up to where each segment's answers on that version have been read
 
-	greatest   uint64   // of all generations
-	earlier    []uint64 // the others that have been read
-	firstMS    int64    // the end of the first window that was read
-	furthestMS int64    // the latest end in any generation
-	leftMS     int64    // the end of the gap with which the query last stopped matching
+	greatest uint64   // of all generations
+	earlier  []uint64 // the others that have been read
+	firstMS  int64    // the end of the first window that was read
+	wholeMS  int64    // the latest EndMS in any generation
 }
 
 // Advance moves on to an answer, and reports whether it is new. It cuts from a gap the windows that have been read. There are these cases:
 //
 //   - In the same generation as the last answer, a later window is new.
-//   - A generation that is greater than all before starts afresh, even with earlier windows. A gateway that learnt of it late may meanwhile
-//     have streamed later windows of the old generation.
+//   - A generation that is greater than all before begins where the gateway says. If the query was changed, that is after the position.
+//     Only another query, which has taken the id, can begin earlier.
 //   - A smaller generation that was read before comes from a gateway that is behind. It goes on after all the windows that have been read.
 //   - A smaller generation that was not may be another query, in a new cluster. The gateway knows the position, and says where it begins.
 func (p *Position) Advance(a *api.Answer) bool { return p.advance(a, true) }
 
-// AdvanceUnstated is Advance for a stream whose gateway was not told the position. A gateway that is behind then holds nothing back, so every smaller
-// generation counts as read before. Nor does it know with which gap the query has left the stream, so it may repeat those windows in a later generation.
+// AdvanceUnstated is Advance for a stream whose gateway was not told the position. Such a gateway may repeat windows in any generation,
+// so every other generation goes on after all the windows that have been read under the id.
 func (p *Position) AdvanceUnstated(a *api.Answer) bool { return p.advance(a, false) }
 
 // Trim reports whether an answer has a window that ends after a time, and cuts the others from a gap.
@@ -48,33 +47,29 @@ func Trim(a *api.Answer, afterMS int64) bool {
 }
 
 func (p *Position) advance(a *api.Answer, stated bool) bool {
-	if a.Generation <= p.greatest {
+	if a.Generation <= p.greatest || !stated {
 		read := p.firstMS
 		if a.Generation == p.Generation {
 			read = p.EndMS
 		} else if !stated || slices.Contains(p.earlier, a.Generation) {
-			read = p.furthestMS
+			read = p.wholeMS
 		}
 		if !Trim(a, read) {
 			return false
 		}
-	} else if !stated && !Trim(a, p.leftMS) {
-		return false
-	}
-	if a.Status == api.Gap && a.Reason == api.RelabelledReason && (a.RowsLeft == nil || *a.RowsLeft == 0) {
-		p.leftMS = a.EndMS
 	}
 	if p.firstMS == 0 {
 		p.firstMS = a.EndMS
 	} else if a.Generation != p.Generation {
 		p.earlier = append(p.earlier[max(0, len(p.earlier)+1-keptGenerations):], p.Generation)
 	}
-	if a.Generation != p.Generation || a.NetworkVersion != p.version {
+	if beginsAgain := cmp.Or(a.FirstEndMS, a.EndMS) <= p.EndMS; beginsAgain || a.NetworkVersion != p.version {
 		p.version, p.rowsMS = a.NetworkVersion, nil
 	}
 	p.Generation, p.EndMS = a.Generation, a.EndMS
-	p.greatest, p.furthestMS = max(p.greatest, a.Generation), max(p.furthestMS, a.EndMS)
-	return a.RowsLeft == nil || p.advanceRow(a, *a.RowsLeft)
+	isNew := a.RowsLeft == nil || p.advanceRow(a, *a.RowsLeft)
+	p.greatest, p.wholeMS = max(p.greatest, a.Generation), max(p.wholeMS, p.EndMS)
+	return isNew
 }
 
 // advanceRow is for one segment's answer. A window that was cut short is sent again from its first row, in the same order.

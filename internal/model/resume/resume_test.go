@@ -55,3 +55,21 @@ func TestAQueryThatMatchesAgainRepeatsNoWindowOfItsGapAtAGatewayThatWasNotToldOf
 		t.Errorf("got %+v", gap)
 	}
 }
+
+func TestAGatewayThatWasNotToldThePositionCannotTakeAChangedQueryBack(t *testing.T) {
+	var p Position
+	p.AdvanceUnstated(&api.Answer{Generation: 1, EndMS: 5000})
+	if p.AdvanceUnstated(&api.Answer{Generation: 2, EndMS: 4000}) || !p.AdvanceUnstated(&api.Answer{Generation: 2, EndMS: 6000}) {
+		t.Error("the next generation does not go on after the last window")
+	}
+}
+
+func TestAWindowThatWasCutShortGoesOnInTheNextGeneration(t *testing.T) {
+	var p Position
+	row := func(generation uint64, left int) bool {
+		return p.Advance(&api.Answer{Generation: generation, EndMS: 5000, NetworkVersion: "v", RowsLeft: &left})
+	}
+	if got := []bool{row(1, 2), row(2, 2), row(2, 1), row(2, 0)}; !slices.Equal(got, []bool{true, false, true, true}) {
+		t.Errorf("the rows that are new: %v", got)
+	}
+}

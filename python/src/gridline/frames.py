@@ -10,12 +10,11 @@ import httpx
 import numpy as np
 import pandas as pd
 import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from .answers import SEGMENT_COLUMNS, Unit, per_mps, percentile_columns, sampling_columns, share_columns
 from .gateways import Gateways
-from .subscription import MAX_POSITIONS, RELABELLED, Position, Stream
+from .subscription import MAX_POSITIONS, Position, Stream
 
 _NEVER = np.iinfo(np.int64).max
 _EDGES = "area_west", "area_south", "area_east", "area_north"
@@ -46,7 +45,7 @@ class _Positions:
 
     def _advance_segments(self, run: pa.RecordBatch, stated: bool) -> pa.RecordBatch:
         """Takes some segments' answers to one window, or their gaps."""
-        last = run.select(["query", "generation", "status", "end_ms", "first_end_ms", "reason", "network_version", "rows_left"])[-1:].to_pylist()[0]
+        last = run.select(["query", "generation", "status", "end_ms", "first_end_ms", "network_version", "rows_left"])[-1:].to_pylist()[0]
         position = self._position(int(self._find([last["query"]], np.array([last["generation"]]))[0]))
         if not position.advance(last, stated):
             return run[:0]
@@ -62,10 +61,9 @@ class _Positions:
         new = end_ms > self._last_ms[places]
         given_ms = batch["first_end_ms"].fill_null(0).to_numpy()
         first_end_ms = np.maximum(given_ms, self._last_ms[places] + 1000)
-        left = pc.equal(batch["reason"], RELABELLED).fill_null(False).to_numpy(zero_copy_only=False)
-        changed = np.isin(places, places[~same | left])
+        changed = np.isin(places, places[~same])
         for row in np.flatnonzero(changed):
-            answer = {"generation": int(generation[row]), "end_ms": int(end_ms[row]), "status": "gap", "first_end_ms": given_ms[row], "reason": left[row] and RELABELLED}
+            answer = {"generation": int(generation[row]), "end_ms": int(end_ms[row]), "status": "gap", "first_end_ms": given_ms[row]}
             new[row] = self._position(int(places[row])).advance(answer, stated)
             first_end_ms[row] = answer["first_end_ms"]
         plain = new & ~changed

@@ -22,7 +22,6 @@ _RETRY_S = 0.25  # the pause after every gateway has been tried
 _PROBE_S = 1.0  # how often a subscription at an isolated gateway tries the others
 MAX_POSITIONS = 1 << 16  # fit in a request; with more, the gateway repeats some answers
 _MANY_POSITIONS = 1000  # a token's rate may hold up a request with more for longer than it waits
-RELABELLED = "the labels of the query no longer match, and these answers were not made yet or are no longer kept"
 
 T = TypeVar("T")
 
@@ -35,41 +34,38 @@ class Position:
         self._greatest = -1  # of all generations
         self._generations: set[int] = set()  # all that have been read
         self._first_ms = 0  # the end of the first window that was read
-        self._furthest_ms = 0  # the latest end in any generation
-        self._left_ms = 0  # the end of the gap with which the query last stopped matching
+        self._whole_ms = 0  # the latest end of a whole window in any generation
         self._version: str | None = None  # of the network of the last answer
         self._rows_ms = np.zeros(0, np.int64)  # by rows_left: up to where each segment's answers on that version have been read
 
     def advance(self, answer: dict[str, Any], stated: bool) -> bool:
         """Moves on to an answer, if it is new.
 
-        A generation that is greater than all before starts afresh. Any other switch means that
+        A generation that is greater than all before begins where the gateway says: after this position, unless another query
+        has taken the id. Any other switch means that
         the coordinators have lost a generation. One that was read before goes on after all the windows that have been read.
         One that was not may be another query, which was made after the loss, so the gateway says where it begins.
-        It can do so only if this position was `stated` to it. Otherwise it may also repeat the gap with which the query left the stream.
+        It can do so only if this position was `stated` to it. Otherwise every generation goes on after all the windows that have been read.
         """
         generation, end_ms = answer["generation"], answer["end_ms"]
         if generation <= self._greatest or not stated:
             read_ms = self._first_ms
             if generation == self.last[0]:
                 read_ms = self.last[1]
-            elif generation > self._greatest:
-                read_ms = self._left_ms
             elif not stated or generation in self._generations:
-                read_ms = self._furthest_ms
+                read_ms = self._whole_ms
             if end_ms <= read_ms:
                 return False
             if answer["status"] == "gap":
                 answer["first_end_ms"] = max(answer["first_end_ms"], read_ms + 1000)
-        if answer.get("reason") == RELABELLED and not answer.get("rows_left"):
-            self._left_ms = end_ms
-        if generation != self.last[0] or answer.get("network_version") != self._version:
+        first_ms = answer.get("first_end_ms") or end_ms
+        if first_ms <= self.last[1] or answer.get("network_version") != self._version:
             self._version, self._rows_ms = answer.get("network_version"), np.zeros(0, np.int64)
-        self.last = generation, (answer.get("first_end_ms") or end_ms) - 1000 if answer.get("rows_left") else end_ms
+        self.last = generation, first_ms - 1000 if answer.get("rows_left") else end_ms
         self._generations.add(generation)
         self._first_ms = self._first_ms or end_ms
         self._greatest = max(self._greatest, generation)
-        self._furthest_ms = max(self._furthest_ms, end_ms)
+        self._whole_ms = max(self._whole_ms, self.last[1])
         return True
 
     def advance_rows(self, rows_left: NDArray[np.int64], end_ms: int) -> NDArray[np.int64]:
