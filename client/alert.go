@@ -13,15 +13,17 @@ func (c *Client) PutRule(ctx context.Context, id string, r api.Rule) (api.Alert,
 	return c.PutRuleWith(ctx, id, r, RuleOptions{})
 }
 
-// RuleOptions say what does not keep a rule from being made.
+// RuleOptions say what does not keep a rule from being made, and where it comes from.
 type RuleOptions struct {
 	Replace bool // another rule has the id
 	Idle    bool // its query is gone, or lacks what it is on
+
+	BackupMS int64 // when the backup was taken, if the rule is restored from one
 }
 
 // PutRuleWith is PutRule with options.
 func (c *Client) PutRuleWith(ctx context.Context, id string, r api.Rule, o RuleOptions) (a api.Alert, err error) {
-	err = c.change(ctx, http.MethodPut, fmt.Sprintf("/v1/alerts/%s?replace=%t&idle=%t", segment(id), o.Replace, o.Idle), r, &a)
+	err = c.change(ctx, http.MethodPut, fmt.Sprintf("/v1/alerts/%s?replace=%t&idle=%t&backup_ms=%d", segment(id), o.Replace, o.Idle, o.BackupMS), r, &a)
 	return a, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"text/tabwriter"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
@@ -190,13 +191,19 @@ func (c *alertAddCommand) setCondition(r *api.Rule) {
 	}
 }
 
-func (f unitFlag) condition(r api.Rule) string {
-	if strings.ContainsFunc(r.Selector, unicode.IsControl) { // a saved rule may have them
-		r.Selector = fmt.Sprintf("%q", r.Selector)
+// printable quotes a text that has control characters, which a terminal would act on. A saved rule or a webhook's reply may have them.
+func printable(text string) string {
+	if strings.ContainsFunc(text, unicode.IsControl) || !utf8.ValidString(text) {
+		return fmt.Sprintf("%q", text)
 	}
+	return text
+}
+
+func (f unitFlag) condition(r api.Rule) string {
+	r.Query, r.Selector = printable(r.Query), printable(r.Selector)
 	switch {
 	case len(r.Segments) == 1:
-		r.Query = placeID(r.Query, r.Segments[0])
+		r.Query = placeID(r.Query, printable(r.Segments[0]))
 	case len(r.Segments) > 0:
 		r.Query = fmt.Sprintf("any of %d segments of %s", len(r.Segments), r.Query)
 	case r.Selector != "" && r.Query != "":
@@ -275,7 +282,7 @@ func (f unitFlag) alertTable(w *tabwriter.Writer, alerts ...api.Alert) {
 			a.State += " since " + timeOfDay(a.SinceMS)
 		}
 		if a.DeliveryError != "" {
-			a.Webhook += " (failing: " + a.DeliveryError + ")"
+			a.Webhook += " (failing: " + printable(a.DeliveryError) + ")"
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", a.ID, a.State, f.condition(a.Rule), a.Webhook)
 	}
@@ -325,7 +332,7 @@ func (c *alertShowCommand) Run(ctx context.Context, apiClient *client.Client) er
 			if q.SinceMS != 0 {
 				q.State += " since " + timeOfDay(q.SinceMS)
 			}
-			fmt.Fprintf(w, "%s\t%s\n", placeID(q.Query, q.Segment), q.State)
+			fmt.Fprintf(w, "%s\t%s\n", printable(placeID(q.Query, q.Segment)), q.State)
 		}
 		if m := a.Matches; m != nil && m.Firing+m.Pending+m.NoData+m.NoVerdict > len(a.Queries) {
 			fmt.Fprintf(w, "These are the first %d.\n", len(a.Queries))

@@ -185,7 +185,8 @@ func (a *applier) sendRule(ctx context.Context, s Step) error {
 		ctx = client.AsOf(ctx, a.revision)
 	}
 	if s.Action != Delete {
-		_, err := a.client.PutRuleWith(ctx, s.ID, *a.wanted.Rules[s.ID], client.RuleOptions{Replace: s.Action == Replace, Idle: a.wanted.idle[s.ID]})
+		options := client.RuleOptions{Replace: s.Action == Replace, Idle: a.wanted.idle[s.ID], BackupMS: a.wanted.backupMS}
+		_, err := a.client.PutRuleWith(ctx, s.ID, *a.wanted.Rules[s.ID], options)
 		return err
 	} else if err := a.client.DeleteRule(ctx, s.ID); client.StatusOf(err) != http.StatusNotFound {
 		return err

@@ -231,7 +231,7 @@ func (b *Backup) restoreQueriesAndRules(ctx context.Context, apiClient *client.C
 		}
 	}
 	wanted := newFolder()
-	wanted.fromBackup, wanted.sparesQueries = true, !replace
+	wanted.fromBackup, wanted.backupMS, wanted.sparesQueries = true, max(b.Taken.UnixMilli(), 1), !replace
 	if err := wanted.add("", b.read, huma.NewModelValidator()); err != nil {
 		return err
 	}

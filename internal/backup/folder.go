@@ -41,8 +41,9 @@ type Folder struct {
 	mistakes   map[item]error
 	registered map[string]*api.Registered // only in a cluster's folder: the queries as the cluster lists them
 
-	fromBackup    bool // a cluster has accepted its rules before, perhaps by the laxer checks of an older release
-	sparesQueries bool // no query of the cluster is to be replaced
+	backupMS      int64 // when it was taken, if it is a backup
+	fromBackup    bool  // a cluster has accepted its rules before, perhaps by the laxer checks of an older release
+	sparesQueries bool  // no query of the cluster is to be replaced
 }
 
 type item struct{ kind, id string }

@@ -36,7 +36,8 @@ type Rule struct {
 	CreatedMS int64  `json:"created_ms"`
 	Owner     string `json:"owner,omitempty"` // the name of the token that made it
 	api.Rule
-	OnNetwork bool `json:"on_network,omitempty"` // its query was on a road network when the rule was made
+	BackupMS  int64 `json:"backup_ms,omitempty"`  // when the backup was taken, if the rule was restored from one
+	OnNetwork bool  `json:"on_network,omitempty"` // its query was on a road network when the rule was made
 
 	limitMPS   float64    // in a copy of the rule for one query: the query's posted limit, or its usual speed if the rule compares with that
 	lowestMPS  float64    // in such a copy: the lowest limit that its kind of road usually has
@@ -123,6 +124,7 @@ type State struct {
 	Final      bool  `json:"final,omitempty"`      // no late reading could add to the newest breach
 	Standstill bool  `json:"standstill,omitempty"` // the newest breach was a standstill
 	Mixed      bool  `json:"mixed,omitempty"`      // data is missing because the query takes in another road
+	Emptied    bool  `json:"emptied,omitempty"`    // data is missing only because no readings have come since a jam
 
 	LimitMPS  float64 `json:"limit_mps,omitempty"`  // the query's, at the newest breach
 	NoVerdict bool    `json:"no_verdict,omitempty"` // the answer is in doubt, or the rule cannot be applied to the query, except perhaps to its standstill
@@ -147,6 +149,12 @@ func (s *State) Holds() bool {
 	return !s.Speed.Firing && (s.Speed.SinceMS != 0 || s.Run != Run{}) || !s.Data.Firing && s.Data.SinceMS != 0
 }
 
+// EndsUntold reports whether the next state ends a run of missing windows that no alert has covered. A breach may have lain in them, or they
+// may have started its hold time again.
+func (s *State) EndsUntold(next *State) bool {
+	return s.Data.SinceMS != 0 && s.Data.SinceMS != next.Data.SinceMS && !s.Data.Firing && !s.Speed.Firing && !s.Mixed
+}
+
 // lacksReadings reports whether a window has too few readings for a value, and nothing explains that.
 func (o Outcome) lacksReadings() bool { return o == NoTraffic || o == Unsettled }
 
@@ -164,14 +172,14 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 	outcome, value := r.Evaluate(a)
 	settled := s.settle(outcome == Unsettled, a.EndMS, r.window.Flow)
 	_, below := r.limit()
-	s.Mixed, s.reason = mixed, byTraffic
+	s.Mixed, s.Emptied, s.reason = mixed, false, byTraffic
 	switch {
 	case mixed:
 		outcome, s.Speed, s.reason = Missing, Episode{}, roadMixed // what fired may have been the other road's
 	case outcome == Breach && s.Speed.Firing && !a.InDoubt() && r.window.Passing >= answer.LeastOthers && r.isOneVehicles(a):
 		outcome = Clear // The jam has gone, and has left a vehicle behind.
 	case outcome.lacksReadings() && s.Speed.Firing && below:
-		outcome = Missing
+		outcome, s.Emptied = Missing, true
 	case outcome == Unsettled && s.Speed.Firing && !settled:
 		outcome = Uncertain // Its feed may have fallen behind.
 	case outcome == Unsettled && settled && r.window.Flow.Settling > 0:
@@ -180,6 +188,8 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 		s.reason = noReadings
 	case outcome == Clear && s.Speed.Firing && r.shareOfLimit() != nil && r.BelowShareOfUsual == nil && r.limitMPS != s.LimitMPS:
 		s.reason = limitChanged
+	case outcome == Clear && s.Speed.Firing && r.BelowShareOfUsual != nil && r.WithUsual(s.LimitMPS).beyond(value.LowMPS):
+		s.reason = usualChanged
 	}
 	hold := int64(r.HoldS) * 1000
 	switch {

@@ -89,6 +89,7 @@ const (
 	// Superseded ends an alert whose cause, if it lasts, is reported by another alert.
 	Superseded
 	joined
+	usualChanged
 )
 
 var reasons = map[Reason]string{
@@ -98,6 +99,7 @@ var reasons = map[Reason]string{
 	notAnswered:   "the query was changed, and no longer has the percentile or threshold that the rule is on",
 	limitChanged:  "the query's limit was changed or removed",
 	roadMixed:     "the query was changed, and can no longer be told apart from another road",
+	usualChanged:  "the usual speed for the new hour is lower, and traffic is not slow against that",
 	joined:        "its queue has joined that of an earlier bottleneck, whose alert goes on",
 	Superseded:    "if the cause lasts, it has an alert with another id",
 }

@@ -13,16 +13,17 @@ import (
 type Missed struct {
 	FromMS   int64 `json:"from_ms,omitempty"` // 0 if only files are lost
 	UntilMS  int64 `json:"until_ms,omitempty"`
-	Windows  bool  `json:"windows,omitempty"`  // some were no longer kept when their turn came
+	Windows  bool  `json:"windows,omitempty"`  // some could not be judged, and no alert for missing data says so
 	Episodes int   `json:"episodes,omitempty"` // dropped for want of room
 	Files    int   `json:"files,omitempty"`    // of an outbox, which the store has lost
+	Restored bool  `json:"restored,omitempty"` // the rule came from a backup, which has no alerts
 }
 
 // With returns the sum of the two.
 func (m Missed) With(more Missed) Missed {
 	return Missed{
 		FromMS: min(cmp.Or(m.FromMS, more.FromMS), cmp.Or(more.FromMS, m.FromMS)), UntilMS: max(m.UntilMS, more.UntilMS),
-		Windows: m.Windows || more.Windows, Episodes: m.Episodes + more.Episodes, Files: m.Files + more.Files,
+		Windows: m.Windows || more.Windows, Episodes: m.Episodes + more.Episodes, Files: m.Files + more.Files, Restored: m.Restored || more.Restored,
 	}
 }
 
@@ -33,6 +34,7 @@ func (m Missed) Without(told Missed) Missed {
 	}
 	m.Episodes -= told.Episodes
 	m.Files -= told.Files
+	m.Restored = m.Restored && !told.Restored
 	return m
 }
 
@@ -46,7 +48,11 @@ func (r *Rule) MissedNotice(m Missed) *Notification {
 	}
 	var causes []string
 	if m.Windows {
-		causes = append(causes, "some windows were no longer kept when a gateway could judge them")
+		causes = append(causes, "some windows could not be judged, since their answers were incomplete, never made or no longer kept, or too little of them was observed")
+	}
+	if m.Restored {
+		causes = append(causes, "the rule was restored from a backup, so its earlier notifications that still waited will not come, and an earlier alert that still fires will get no resolution. "+
+			"Take such an alert as ended: "+reasons[Superseded])
 	}
 	if m.Episodes > 0 {
 		causes = append(causes, fmt.Sprintf("%d alerts that began and ended were dropped, since they had to wait, and the store of history did not take them", m.Episodes))

@@ -131,13 +131,15 @@ func (r *Rule) describe(n *Notification, e *Event) {
 		n.Annotations["summary"] = fmt.Sprintf("%s has no complete answers, or too little of it was observed, so rule %s cannot be evaluated", place, r.ID)
 		if s.Mixed {
 			n.Annotations["summary"] = fmt.Sprintf("%s cannot be told apart from another road, so rule %s cannot be evaluated", place, r.ID)
+		} else if s.Emptied {
+			n.Annotations["summary"] = fmt.Sprintf("%s has had no readings since its jam, or too few, so rule %s cannot tell whether traffic moves: the road is empty, or its feed is down", place, r.ID)
 		}
 		places := "queries"
 		if r.OnNetwork {
 			places = "segments"
 		}
 		if e.Queries > 1 {
-			n.Annotations["summary"] = fmt.Sprintf("at least %d %s have no complete answers, or too little of them was observed, so rule %s cannot be evaluated on them. The first was %s", e.Queries, places, r.ID, place)
+			n.Annotations["summary"] = fmt.Sprintf("at least %d %s have no complete answers, or too little of them was observed, or they have had no readings since a jam, so rule %s cannot be evaluated on them. The first was %s", e.Queries, places, r.ID, place)
 		}
 		n.Annotations["queries"] = fmt.Sprint(max(e.Queries, 1))
 		return

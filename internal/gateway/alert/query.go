@@ -80,6 +80,8 @@ func (r *Rule) judge(s State, p gateway.Place, a *api.Answer, flow answer.Flow) 
 	own.meanByTime = q.MeanByTime(a, flow)
 	if r.BelowShareOfUsual == nil {
 		own.limitMPS, own.lowestMPS = p.LimitMPS(), gateway.LowestLimitMPS(p.Labels())
+	} else if r.limitMPS == 0 && s.Speed.Firing { // In an hour that has no usual speed, a jam goes by the last that it had.
+		own.limitMPS = s.LimitMPS
 	}
 	end := reading.SecondOf(a.EndMS) - q.Delay
 	own.window = windowFlow{flow, q.Evidence(a, flow), q.Window, min(int(q.Step(view.MaxStep)), q.Window), q.ShareBeforeCluster(end-reading.Second(q.Window), end)}

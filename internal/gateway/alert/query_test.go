@@ -196,3 +196,37 @@ func TestNoKindOfDoubtEndsAnAlertOrStopsOneFromFiring(t *testing.T) {
 		r.expect(t, "Speed 2 resolved")
 	}
 }
+
+func TestANewHoursUsualSpeedEndsNoJamWithoutSayingSo(t *testing.T) {
+	rule := Rule{ID: "jam", Rule: api.Rule{Query: "q", Quantile: 0.5, BelowShareOfUsual: new(0.5)}}
+	r, q := newReceiver(rule, 0), roadWithLimit("q", 0)
+	drive := func(second int64, mps, usualMPS float64) {
+		r.rule = *rule.WithUsual(usualMPS)
+		r.step(q, medianAt(second, mps))
+	}
+	drive(1, 2, 12)
+	drive(2, 2, 0)
+	drive(3, 2, 0)
+	r.expect(t, "Speed 1 firing")
+	drive(4, 11, 0)
+	r.expect(t, "Speed 1 resolved")
+	drive(5, 2, 12)
+	drive(6, 2, 3)
+	r.expect(t, "Speed 5 firing, Speed 5 resolved for a reason")
+	drive(7, 2, 12)
+	drive(8, 11, 13)
+	r.expect(t, "Speed 7 firing, Speed 7 resolved")
+}
+
+func TestTheAlertForARoadThatEmptiesAfterAJamBlamesNoOutage(t *testing.T) {
+	for status, want := range map[string]string{api.Empty: "has had no readings since its jam", api.Incomplete: "has no complete answers"} {
+		r, q := newReceiver(anyJam, 0), roadWithLimit("q", 20)
+		r.step(q, medianAt(1, 1))
+		for end := int64(2000); end < 20_000; end += 1000 {
+			r.step(q, &api.Answer{Status: status, Final: true, Observed: 1, EndMS: end})
+		}
+		if summary := r.rule.Firing(r.state)[1].Annotations["summary"]; !strings.Contains(summary, want) {
+			t.Errorf("%s: %s", status, summary)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -67,7 +68,7 @@ func checkSettings(r *api.Rule, onNetwork bool) error {
 	} else if _, err := selectorOf("body.selector", r.Selector, nil); err != nil {
 		return err
 	}
-	if err := checkCondition(r); err != nil {
+	if err := cmp.Or(checkNamedIDs(r), checkCondition(r)); err != nil {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Labels)) {
@@ -76,6 +77,17 @@ func checkSettings(r *api.Rule, onNetwork bool) error {
 		}
 	}
 	return nil
+}
+
+// checkNamedIDs checks the ids that a rule names, since nothing looks up those of an idle rule.
+func checkNamedIDs(r *api.Rule) (err error) {
+	if r.Query != "" {
+		err = checkID("body.query", r.Query)
+	}
+	for _, id := range r.Segments {
+		err = cmp.Or(err, checkID("body.segments", id))
+	}
+	return err
 }
 
 // checkMatches refuses a selector for which there is no room, or none of whose matches has what the rule is on.
@@ -202,9 +214,10 @@ func redact(ctx context.Context, a api.Alert) api.Alert {
 
 func (h *alertHandlers) putRule(ctx context.Context, in *struct {
 	Named
-	Replace bool `query:"replace" doc:"Change the rule if it exists with another body. Its alerts are resolved, and it starts afresh."`
-	Idle    bool `query:"idle" doc:"Accept the rule even if its query is gone, or lacks what it is on, as when a backup is restored."`
-	Body    api.Rule
+	Replace  bool  `query:"replace" doc:"Change the rule if it exists with another body. Its alerts are resolved, and it starts afresh."`
+	Idle     bool  `query:"idle" doc:"Accept the rule even if its query is gone, or lacks what it is on, as when a backup is restored."`
+	BackupMS int64 `query:"backup_ms" minimum:"0" doc:"When the backup was taken from which the rule is restored. Its webhook is told that earlier alerts will get no resolution."`
+	Body     api.Rule
 }) (*putReply[api.Alert], error) {
 	if len(in.Body.Labels) == 0 {
 		in.Body.Labels = nil
@@ -212,7 +225,7 @@ func (h *alertHandlers) putRule(ctx context.Context, in *struct {
 	if len(in.Body.Segments) == 0 {
 		in.Body.Segments = nil
 	}
-	rule := alert.Rule{ID: in.ID, Owner: access.PrincipalOf(ctx).Name, Rule: in.Body}
+	rule := alert.Rule{ID: in.ID, Owner: access.PrincipalOf(ctx).Name, Rule: in.Body, BackupMS: in.BackupMS}
 	err := h.checkRule(ctx, &rule, in.Idle)
 	if err == nil {
 		rule.CreatedMS, err = inspect(h.backend, h.backend.Millis)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/lab/mockserver"
@@ -142,6 +143,16 @@ func TestARuleIsRefusedIfVehiclesReportLessOftenThanItsWindowIsLong(t *testing.T
 		rule.ReportS--
 		if made, err := r.client(0).PutRule(t.Context(), id, rule); err != nil || made.ReportS != q.WindowS {
 			t.Errorf("%s: %+v, %v", id, made, err)
+		}
+	}
+}
+
+func TestAnIdleRuleNamesNoIDWithControlCharacters(t *testing.T) {
+	r := newHarness(t, 1)
+	for _, rule := range []api.Rule{{Query: "q\x1b[2K"}, {Query: "q", Segments: []string{"a", "\x1b[2K"}}} {
+		rule.Quantile, rule.BelowMPS = 0.5, new(5.0)
+		if _, err := r.client(0).PutRuleWith(t.Context(), "jam", rule, client.RuleOptions{Idle: true}); err == nil || !strings.Contains(err.Error(), "control characters") {
+			t.Errorf("%+v: got %v", rule, err)
 		}
 	}
 }

@@ -50,6 +50,7 @@ type world struct {
 	largest  int // post, in bytes
 
 	leaderAway, hookDown, storeAway bool
+	waiting                         bool   // the merger has no window to answer
 	afterRecord                     func() // is called after each that an owner has written
 }
 
@@ -131,7 +132,7 @@ func (w *world) addRule(id string, r api.Rule) {
 func (w *world) answer() {
 	b := &wire.Answers{Run: 1, Number: uint64(len(w.batches) + 1), Oldest: 1, Newest: w.Second() - 1}
 	for _, id := range slices.Sorted(maps.Keys(w.view.Queries)) {
-		if w.view.Queries[id].Network != "" {
+		if w.view.Queries[id].Network != "" || w.waiting {
 			continue
 		}
 		speed := w.speed(id)

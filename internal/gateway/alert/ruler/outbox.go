@@ -47,7 +47,6 @@ type outbox struct {
 	lastSeq, savedSeq int64 // of the newest entry, and of the newest that is committed
 	missed            alert.Missed
 	missedVersion     int64 // the shard's, when that last changed
-	missedAt          time.Duration
 	droppedVersion    int64
 	dropAt            int // no entry can be dropped until the tail is this long
 
@@ -103,7 +102,15 @@ func (s *shard) enqueue(now node.Now, event alert.Event) *entry {
 // miss adds to what the receiver must be told that it has missed.
 func (s *shard) miss(now node.Now, more alert.Missed) {
 	if s.rule.Webhook != "" && s.rule.ruler.term != 0 {
-		s.missed, s.missedVersion, s.missedAt = s.missed.With(more), s.saveWithin(now, 0), now.Mono
+		s.missed, s.missedVersion = s.missed.With(more), s.saveWithin(now, 0)
+		s.rule.putOffNotice(now)
+	}
+}
+
+// noteRestore tells the receiver that a rule has come from a backup. It must come before anything else has the first shard saved.
+func (w *rule) noteRestore(now node.Now) {
+	if s := w.shards[0]; w.BackupMS != 0 && !s.stored && s.version == 0 {
+		s.miss(now, alert.Missed{FromMS: min(w.BackupMS, w.CreatedMS), UntilMS: w.CreatedMS, Restored: true})
 	}
 }
 

@@ -39,6 +39,7 @@ func (r *Ruler) read(now node.Now) bool {
 	for judged := 0; judged < eventsPerAdvance && len(r.readable) > 0; {
 		w := r.readable[0]
 		r.readable, w.readable = r.readable[1:], false
+		w.noteRestore(now)
 		if r.awaitsUsual(now, w) { // The next tick looks again.
 			continue
 		}

@@ -176,7 +176,7 @@ func (w *rule) judge(now node.Now, e *gateway.Event, a *api.Answer) {
 		return
 	}
 	judgedMS = max(judgedMS, x.EndMS, w.ruler.unmarkedUntilMS)
-	if e.Gap == gateway.Expired && endMS > judgedMS {
+	if (e.Gap == gateway.Expired || e.Gap == gateway.Changed) && endMS > judgedMS { // These two raise no alert for missing data.
 		s.miss(now, alert.Missed{FromMS: max(a.FirstEndMS+q.Delay.Millis(), judgedMS), UntilMS: endMS, Windows: true})
 	}
 	w.move(now, s, x, w.against(e).Judge(x.State, e.Place(), a, e.Answer.Flow), alert.SubjectOf(e.Place()))
@@ -191,6 +191,9 @@ func (w *rule) move(now node.Now, s *shard, x *match, to alert.State, subject al
 		return
 	}
 	x.stirredMS = max(x.stirredMS, to.EndMS)
+	if from.EndsUntold(&to) {
+		s.miss(now, alert.Missed{FromMS: from.Data.SinceMS, UntilMS: from.EndMS, Windows: true})
+	}
 	same := from.Speed == to.Speed
 	if from.Speed.Firing && !same {
 		s.enqueue(now, from.Raising(alert.SpeedAlert, x.Subject).ResolvedBy(&to))

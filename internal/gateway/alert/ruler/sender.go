@@ -30,8 +30,9 @@ const (
 	catchUpTime = 10 * time.Second
 
 	noLeaderAfter = 15 * time.Second
-	// A notice of what was missed waits until no more has been added for missedSettles.
-	missedSettles = 3 * time.Second
+	// A notice of what was missed waits until no more has been added for missedSettles. A rule that goes on missing windows
+	// posts one in each noticeEvery.
+	missedSettles, noticeEvery = 3 * time.Second, time.Minute
 	// A rule posts only after the rule that it replaced has finished posting, or after predecessorWait.
 	predecessorWait = 90 * time.Second
 
@@ -52,6 +53,9 @@ type sending struct {
 	repeats    []*match // whose speed alerts have yet to be repeated
 	warns      bool     // of all rules with its webhook, it is the one to say that no coordinator leads
 	noLeader   bool     // that notice is yet to be posted
+
+	noticeAt, noticeBy time.Duration // when the notice of what was missed is due, and how far that can be put off
+	nextNotice         time.Duration
 }
 
 // An alertName tells the alerts of one rule apart. Each has one episode after another.
@@ -199,12 +203,21 @@ func (r *Ruler) readPages(now node.Now, w *rule) {
 	}
 }
 
+// putOffNotice has the notice of what was missed wait for more.
+func (w *rule) putOffNotice(now node.Now) {
+	w.noticeBy = cmp.Or(w.noticeBy, now.Mono+noticeEvery)
+	w.noticeAt = min(now.Mono+missedSettles, w.noticeBy)
+}
+
 // postMissed posts one notice of all that the rule's shards have missed, once that is committed. It reports whether one is due.
 func (r *Ruler) postMissed(now node.Now, w *rule) bool {
+	if now.Mono < w.noticeAt || now.Mono < w.nextNotice && w.retiredMS == 0 { // The rule that has replaced a retired one waits for it.
+		return false
+	}
 	var all alert.Missed
 	parts := make([]alert.Missed, len(w.shards))
 	for i, s := range w.shards {
-		if s.missedVersion > s.savedVersion || s.missed != (alert.Missed{}) && now.Mono < s.missedAt+missedSettles {
+		if s.missedVersion > s.savedVersion {
 			return false
 		}
 		all, parts[i] = all.With(s.missed), s.missed
@@ -213,6 +226,7 @@ func (r *Ruler) postMissed(now node.Now, w *rule) bool {
 		return false
 	}
 	r.post(w, []*alert.Notification{w.MissedNotice(all)}, func(now node.Now) {
+		w.noticeBy, w.nextNotice = 0, now.Mono+noticeEvery
 		for i, s := range w.shards {
 			if parts[i] != (alert.Missed{}) {
 				s.missed, s.missedVersion = s.missed.Without(parts[i]), s.saveWithin(now, 0)
