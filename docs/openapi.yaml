@@ -5836,6 +5836,15 @@ paths:
           schema:
             description: Accept the rule even if its query is gone, or lacks what it is on, as when a backup is restored.
             type: boolean
+        - description: When the backup was taken from which the rule is restored. Its webhook is told that earlier alerts will get no resolution.
+          explode: false
+          in: query
+          name: backup_ms
+          schema:
+            description: When the backup was taken from which the rule is restored. Its webhook is told that earlier alerts will get no resolution.
+            format: int64
+            minimum: 0
+            type: integer
       requestBody:
         content:
           application/json:

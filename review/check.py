@@ -420,7 +420,8 @@ class Check:
             if notice["labels"]["alertname"] == "GridlineNoLeader":  # A gateway that is cut off cannot tell that from a lost leader.
                 self.hold("L2", all(self.faults_during(at, at + 2000) for at in range(start, start + NO_LEADER_MS, 1000)), notice)
             elif notice["labels"]["alertname"] == "GridlineMissed":
-                self.hold("L2", any(not fault["single"] for fault in self.faults_during(start, int(notice["annotations"]["until_ms"]))), notice)
+                is_stormy = any(not fault["single"] for fault in self.faults_during(start, int(notice["annotations"]["until_ms"])))
+                self.hold("L2", is_stormy or any(self.interrupts_a_breach(rule, start) for (of, _), rule in rules.items() if of == name[0]), notice)
             elif notice["labels"]["alertname"] == "GridlineNoData":
                 is_stormy = any(not fault["single"] for fault in self.faults_during(start, start + NO_DATA_MS))
                 self.hold("L2", is_stormy or self.has_only_refusals(name[1], start), notice)
@@ -462,6 +463,10 @@ class Check:
     def has_only_refusals(self, query: str, start: int) -> bool:
         """Once the load has stopped, the last resends may be refused for so long that an alarm for missing data is due."""
         return start > self.of["stop"][0]["at"] and all(any(map(is_no_data, self.watched[query, end])) for end in range(start, start + NO_DATA_MS + 1, 1000))
+
+    def interrupts_a_breach(self, rule: dict, start: int) -> bool:
+        """Whether a window lacked data just after one that was a breach, so that the hold time began again."""
+        return rule["hold_s"] > 0 and self.is_breached(rule, start - 1000) and any(map(is_no_data, self.watched[rule["query"], start]))
 
     def is_breached(self, rule, end):
         """The rules watch an exact query of one second, so its band is the percentile itself."""

@@ -23,7 +23,10 @@ const (
 func (l *leader) tendDuties(now node.Now, b *state.Batch) {
 	for _, duty := range view.Duties {
 		best := l.fittestGateway(now, duty)
-		if best != nil && !l.keepsDuty(now, duty, best) {
+		if best != nil && l.keepsDuty(now, duty, best) {
+			best = l.reachesMoreWebhooks(now, duty)
+		}
+		if best != nil {
 			state.Put(&b.Records, duty.Key(), view.Holder{Gateway: best.Name, Run: best.Run, Term: b.Revision}.Encode())
 			l.config.Log.Info("giving a duty to a gateway", "duty", duty, "gateway", best.Name)
 		}
@@ -60,6 +63,17 @@ func (l *leader) keepsDuty(now node.Now, duty view.Duty, rival *nodes.Member) bo
 		return rival.StoreFails
 	}
 	return m.InTouch || rival.InTouchMS < inTouchToTakeOver.Milliseconds()
+}
+
+// reachesMoreWebhooks returns a gateway that could post alerts which the duty's holder cannot, or nil.
+func (l *leader) reachesMoreWebhooks(now node.Now, duty view.Duty) *nodes.Member {
+	holder := l.registry.ByName[view.DecodeHolder(l.state.View.Records[duty.Key()]).Gateway]
+	for _, m := range l.registry.Central {
+		if duty == view.AlertDuty && m.Listed && m.Alive(now) && m.InTouchMS >= inTouchToTakeOver.Milliseconds() && m.Webhooks.ReachesMoreThan(holder.Webhooks) {
+			return m
+		}
+	}
+	return nil
 }
 
 // writeForDuty adds the records that a duty's holder writes to b. It refuses them if the duty has since been given out again,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 func (w *simCluster) holder() view.Holder {
@@ -20,6 +21,7 @@ func TestADutyMovesOnlyFromAGatewayThatCannotDoIt(t *testing.T) {
 	w := bootstrappedCluster(t, 3)
 	second := view.Node{Name: "gateway-1", Role: view.Gateway}
 	holder := w.holder()
+	reached, unreached := &wire.Webhooks{Reached: []uint64{7}}, &wire.Webhooks{Unreached: []uint64{7}}
 	for _, step := range []struct {
 		name    string
 		do      func()
@@ -30,6 +32,9 @@ func TestADutyMovesOnlyFromAGatewayThatCannotDoIt(t *testing.T) {
 		{"the leader changes", func() { w.elect(coordinatorNames[1]) }, "gateway-0", false},
 		{"only the other hears the mergers", func() { w.hosts["gateway-1"].role.inTouch = true }, "gateway-1", true},
 		{"both hear them", func() { w.hosts["gateway-0"].role.inTouch = true }, "gateway-1", false},
+		{"neither reaches a webhook", func() { w.hosts["gateway-0"].role.webhooks, w.hosts["gateway-1"].role.webhooks = unreached, unreached }, "gateway-1", false},
+		{"only the other reaches it", func() { w.hosts["gateway-0"].role.webhooks = reached }, "gateway-0", true},
+		{"it is the other way round", func() { w.hosts["gateway-0"].role.webhooks, w.hosts["gateway-1"].role.webhooks = unreached, reached }, "gateway-1", true},
 		{"the holder dies", func() { w.kill("gateway-1") }, "gateway-0", true},
 		{"the last gateway restarts", func() { w.start(view.Node{Name: "gateway-0", Role: view.Gateway}, "") }, "gateway-0", true},
 	} {

@@ -305,6 +305,7 @@ type role struct {
 	stuck   bool // it never catches up with a layout, or leads a group
 
 	inTouch         bool // of a gateway
+	webhooks        *wire.Webhooks
 	unheard         int
 	written         wire.Written
 	pendingHandoffs int
@@ -356,7 +357,7 @@ func (r *role) FillHeartbeat(_ node.Now, heartbeat *wire.Heartbeat) {
 			heartbeat.Merger.Layouts = append(heartbeat.Merger.Layouts, p)
 		}
 	case view.Gateway:
-		heartbeat.GatewayMemory = r.simCluster.gatewayMemory
+		heartbeat.GatewayMemory, heartbeat.Webhooks = r.simCluster.gatewayMemory, r.webhooks
 		if r.inTouch {
 			heartbeat.InTouch, heartbeat.InTouchMS = true, time.Minute.Milliseconds()
 		}

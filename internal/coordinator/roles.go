@@ -12,7 +12,7 @@ import (
 // A station stands by a road, and may have been stolen.
 func keepToRole(v *view.View, m *nodes.Member, h *wire.Heartbeat) {
 	if m.Role != view.Gateway {
-		h.GatewayMemory, h.InTouch, h.InTouchMS, h.StoreFails = 0, false, 0, false
+		h.GatewayMemory, h.InTouch, h.InTouchMS, h.StoreFails, h.Webhooks = 0, false, 0, false, nil
 	}
 	if m.Role != view.Merger {
 		h.Merger = nil

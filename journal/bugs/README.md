@@ -10,6 +10,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A merger that had not heard of an added grace left its readings out of history](an-old-view-left-an-added-grace-out-of-history.md)
 - [A close rested on a log that its holders had replaced](a-close-rested-on-a-replaced-log.md)
 - [Python's sender took any refusal as final](pythons-sender-took-any-refusal-as-final.md)
+- [A short gap, or a new refresh, hid an alert in silence](a-short-gap-hid-an-alert.md)
+- [A breach in an outage of the gateways and mergers was never judged](a-breach-in-an-outage-was-never-judged.md)
+- [Ended alerts were dropped while the gateway's disk had room](alerts-were-dropped-while-a-disk-had-room.md)
 - [The Go sender's backlog never got through a narrow link](gos-backlog-never-fitted-a-narrow-link.md)
 - [The Go sender took a long round trip, or slow rounds, for a narrow uplink](a-slow-round-passed-for-a-narrow-uplink.md)
 - [Python's backlog never got through a narrow link](pythons-backlog-never-fitted-a-narrow-link.md)
@@ -389,6 +392,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A stolen member could stop its group for good, and have the future made void](a-stolen-member-sealed-far-ahead.md)
 - [One stolen member can make the whole city's history void, or fill its group's row](a-stolen-member-recalled-a-false-row.md)
 - [A stolen station that has once had slots of a home can hold up that home's next log](stolen-destination-holds-up-its-home.md)
+- [A rule's text reached the operator's terminal as control codes](a-rules-text-reached-the-terminal.md)
 - [A stolen station is still believed about groups that it has left](stolen-former-member-is-believed.md)
 - [`/v1/cells` showed a lone vehicle to a token that cannot ask](cells-show-a-lone-vehicle.md)
 - [A compaction wrote back the bins that `history rm` had removed](compaction-revives-removed-history.md)
@@ -520,6 +524,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A writer that returned packed its first frame by old orders](a-returning-writer-packed-by-old-orders.md)
 - [A closed epoch still awaited a member](a-closed-epoch-still-awaited-a-member.md)
 - [With a long first grace, each resolution reached Alertmanager 10 or 20 s late](a-long-grace-held-resolutions-back.md)
+- [A gateway that could not reach the webhook kept the duty of alerts](an-owner-cut-off-from-the-webhook-kept-the-alerts.md)
 - [Shedding outlasts a cut by 10 s](shedding-outlasts-a-cut.md)
 - [A rule was judged by a query that had been changed](a-rule-was-judged-by-an-old-query.md)
 - [A restarted member is of no use to its group for 5 s](a-restarted-member-waits-for-a-hand-over.md) **A limit.**
@@ -573,6 +578,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A node that was long dead could not be forgotten just after a change of leader](a-dead-node-could-not-be-forgotten-under-a-new-leader.md)
 - [The page's list of alerts kept a place's old name](the-alerts-kept-a-places-old-name.md)
 - [A deposed leader named honest stations as ones to ban](a-deposed-leader-blamed-honest-stations.md)
+- [The alert for a road that emptied after a jam blamed an outage](an-emptied-road-was-called-an-outage.md)
 - [A member that never stopped was unhealthy beside seconds in doubt](a-steady-member-was-unhealthy-beside-seconds-in-doubt.md)
 - [A writer that dies loses the count of what it shed past its mark](a-writer-takes-a-count-past-its-mark-with-it.md)
 - [Old copies can call a saved reading late, if only a grantor knows better and it stays silent](a-silent-grantor-is-waited-for-only-briefly.md) **A limit.**
@@ -613,6 +619,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Seats move after all stations are healthy](seats-move-after-all-are-healthy.md) **A limit.**
 - [A coordinator's check of its disk erased its vote](a-check-of-the-disk-erased-a-vote.md)
 - [An `up` that failed counted as the city's first cluster](a-failed-up-counted-as-a-cluster.md)
+- [A change that a gateway heard of late took its streams back](a-change-heard-of-late-took-a-stream-back.md)
+- [An hour without a usual speed ended a jam's alert](a-new-hour-ended-a-jam.md)
+- [A move to a new cluster left alerts firing in silence](a-move-left-alerts-firing.md)
 - [Python could not give a GeometryCollection as an area](python-refused-a-geometry-collection.md)
 - [`--backfill` ignored the time zone](a-backfill-ignored-the-zone.md)
 - [A backfilled query could not be restored without an archive](a-backfilled-query-needed-an-archive-for-good.md)

@@ -125,6 +125,7 @@ type State struct {
 	Standstill bool  `json:"standstill,omitempty"` // the newest breach was a standstill
 	Mixed      bool  `json:"mixed,omitempty"`      // data is missing because the query takes in another road
 	Emptied    bool  `json:"emptied,omitempty"`    // data is missing only because no readings have come since a jam
+	MayHide    bool  `json:"may_hide,omitempty"`   // some of the missing windows had no complete answer, or they ended a hold time
 
 	LimitMPS  float64 `json:"limit_mps,omitempty"`  // the query's, at the newest breach
 	NoVerdict bool    `json:"no_verdict,omitempty"` // the answer is in doubt, or the rule cannot be applied to the query, except perhaps to its standstill
@@ -149,10 +150,9 @@ func (s *State) Holds() bool {
 	return !s.Speed.Firing && (s.Speed.SinceMS != 0 || s.Run != Run{}) || !s.Data.Firing && s.Data.SinceMS != 0
 }
 
-// EndsUntold reports whether the next state ends a run of missing windows that no alert has covered. A breach may have lain in them, or they
-// may have started its hold time again.
+// EndsUntold reports whether the next state ends a run of missing windows that may hide an alert, and has raised none of its own.
 func (s *State) EndsUntold(next *State) bool {
-	return s.Data.SinceMS != 0 && s.Data.SinceMS != next.Data.SinceMS && !s.Data.Firing && !s.Speed.Firing && !s.Mixed
+	return s.MayHide && s.Data.SinceMS != 0 && s.Data.SinceMS != next.Data.SinceMS && !s.Data.Firing
 }
 
 // lacksReadings reports whether a window has too few readings for a value, and nothing explains that.
@@ -191,6 +191,8 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 	case outcome == Clear && s.Speed.Firing && r.BelowShareOfUsual != nil && r.WithUsual(s.LimitMPS).beyond(value.LowMPS):
 		s.reason = usualChanged
 	}
+	unjudged := a.Status == api.Gap || a.Status == api.Incomplete
+	s.MayHide = outcome == Missing && !mixed && !s.Speed.Firing && (s.MayHide && s.Data.SinceMS != 0 || unjudged || s.Speed.SinceMS != 0)
 	hold := int64(r.HoldS) * 1000
 	switch {
 	case outcome == Breach:

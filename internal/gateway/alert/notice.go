@@ -48,7 +48,7 @@ func (r *Rule) MissedNotice(m Missed) *Notification {
 	}
 	var causes []string
 	if m.Windows {
-		causes = append(causes, "some windows could not be judged, since their answers were incomplete, never made or no longer kept, or too little of them was observed")
+		causes = append(causes, "some windows could not be judged, since their answers were incomplete, never made or no longer kept, or a breach was interrupted by windows of which too little was observed")
 	}
 	if m.Restored {
 		causes = append(causes, "the rule was restored from a backup, so its earlier notifications that still waited will not come, and an earlier alert that still fires will get no resolution. "+

@@ -38,7 +38,7 @@ func (r *Rule) Judge(s State, p gateway.Place, a *api.Answer, flow answer.Flow) 
 	}
 	replaced := s.FirstKey != 0 && s.FirstKey != q.FirstKey()
 	if replaced {
-		s = State{CreatedMS: s.CreatedMS, EndMS: s.EndMS, Data: s.Data}
+		s = State{CreatedMS: s.CreatedMS, EndMS: s.EndMS, Data: s.Data, MayHide: s.MayHide}
 		if r.Selector != "" || p.Map != nil { // A rule that names its query goes on lacking data until the new query has data.
 			s.Data = Episode{}
 		}

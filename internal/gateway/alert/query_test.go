@@ -230,3 +230,15 @@ func TestTheAlertForARoadThatEmptiesAfterAJamBlamesNoOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestWindowsThatWereLittleObservedAreNamedOnlyIfTheyEndAHoldTime(t *testing.T) {
+	for before, want := range map[float64]bool{1: true, 19: false} {
+		r, q := newReceiver(anyJam, 60), roadWithLimit("q", 20)
+		r.step(q, medianAt(1, before), &api.Answer{Status: api.Empty, EndMS: 2000, Doubt: []string{api.DoubtUnobserved}})
+		missing := r.state
+		r.step(q, medianAt(3, 1))
+		if missing.Last != Missing || missing.EndsUntold(&r.state) != want {
+			t.Errorf("after %v m/s: %+v", before, missing)
+		}
+	}
+}

@@ -137,29 +137,45 @@ func (h *questionHandlers) storeAnswers(ctx context.Context) bool {
 
 // askMergers makes a query with a single window, waits for its answer, and deletes it. It takes over the caller's quota.
 func (h *questionHandlers) askMergers(ctx context.Context, q view.Query, c *city.City) (*askReply, error) {
-	defer func() { go h.deleteQuestion(context.WithoutCancel(ctx), q.ID) }()
-	f, err := h.backend.subscribe(gateway.Subscription{Queries: []string{q.ID}})
+	defer func() {
+		go func() {
+			h.backend.deleteQuestion(context.WithoutCancel(ctx), q.ID)
+			h.releaseQuota(ctx)
+		}()
+	}()
+	e, err := h.backend.askOnce(ctx, &q, c)
 	if err != nil {
 		return nil, err
 	}
+	h.allowForOverlap(&e, q.FirstEnd)
+	return &askReply{Status: http.StatusOK, Body: answerOf(&e)}, nil
+}
+
+// askOnce makes a query with a single window, and returns its answer or gap. The caller deletes the query.
+func (b *backend) askOnce(ctx context.Context, q *view.Query, c *city.City) (none gateway.Event, _ error) {
+	f, err := b.subscribe(gateway.Subscription{Queries: []string{q.ID}})
+	if err != nil {
+		return none, err
+	}
 	defer f.close()
-	if _, err := h.backend.control.PutQuery(ctx, &q); err != nil {
-		return nil, err
+	if _, err := b.control.PutQuery(ctx, q); err != nil {
+		return none, err
 	}
 	timeout := time.After(time.Duration(c.Schedule.Wait(q.Patience))*time.Millisecond + answerMargin)
 	for {
 		select {
 		case <-f.wake:
 		case <-timeout:
-			return nil, errors.New("the question was not answered in time")
+			return none, errors.New("the question was not answered in time")
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return none, ctx.Err()
 		}
 		if events, err := f.read(); err != nil {
-			return nil, err
+			return none, err
 		} else if len(events) > 0 {
-			h.allowForOverlap(&events[0], q.FirstEnd)
-			return &askReply{Status: http.StatusOK, Body: answerOf(&events[0])}, nil
+			e := events[0]
+			events[0] = gateway.Event{} // or the feed would use its memory again
+			return e, nil
 		}
 	}
 }
@@ -180,10 +196,7 @@ func (h *questionHandlers) acquireQuota(ctx context.Context) error {
 }
 
 // deleteQuestion deletes a question's query. If that fails, the leader deletes it later.
-func (h *questionHandlers) deleteQuestion(ctx context.Context, id string) {
-	_ = h.backend.control.DeleteQuery(ctx, id)
-	h.releaseQuota(ctx)
-}
+func (b *backend) deleteQuestion(ctx context.Context, id string) { _ = b.control.DeleteQuery(ctx, id) }
 
 func (h *questionHandlers) releaseQuota(ctx context.Context) {
 	<-h.asking

@@ -2,13 +2,21 @@ package httpapi
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/gateway/alert/ruler"
 	"github.com/gridline/gridline/internal/gateway/alert/webhook"
+	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -27,8 +35,43 @@ type rulerHost struct {
 
 func newRulerHost(ctx context.Context, b *backend, o Options, usual ruler.UsualReader) *rulerHost {
 	h := &rulerHost{ctx: ctx, backend: b, webhooks: o.Webhooks, started: time.Now(), wake: make(chan struct{}, 1)}
-	h.ruler = ruler.New(ruler.Config{Gateway: o.Name, Log: o.Log, Store: o.History, Usual: usual, LongOutbox: o.longOutbox}, h)
+	config := ruler.Config{
+		Gateway: o.Name, Log: o.Log, Store: o.History, Usual: usual, LongOutbox: o.longOutbox,
+		Ask:   h.askAgain,
+		Reach: func(url string) error { return o.Webhooks.Reach(ctx, url) },
+	}
+	if o.Dir != "" {
+		config.Shelf = shelf{store.Folder(filepath.Join(o.Dir, "outbox"))}
+	}
+	h.ruler = ruler.New(config, h)
 	return h
+}
+
+// A shelf is a folder that leaves some room on its disk, which the stations' logs may share.
+type shelf struct{ store.Folder }
+
+func (s shelf) Write(ctx context.Context, name string, data []byte) error {
+	if disk.NearlyFullAt(filepath.Dir(string(s.Folder))) {
+		return errors.New("it is nearly full")
+	}
+	return s.Folder.Write(ctx, name, data)
+}
+
+// askAgain is a ruler.Asker. The question keeps the query's wait for late readings, so it counts what the lost answer did.
+func (h *rulerHost) askAgain(of *gateway.Query, end reading.Second) (answer.Answer, error) {
+	c, err := h.backend.city()
+	if err != nil {
+		return answer.Answer{}, err
+	}
+	q := view.Query{ID: "ask-" + rand.Text(), Spec: of.Spec, FirstEnd: end, Memory: of.Memory, Request: of.Request}
+	q.Once, q.Refresh, q.Patience, q.BackfillFrom = true, 1, 1000*questionPatienceS, 0
+	q.Kept = gateway.MemoryFor(&q, c.Schedule)
+	defer func() { go h.backend.deleteQuestion(h.ctx, q.ID) }()
+	e, err := h.backend.askOnce(h.ctx, &q, c)
+	if err == nil && e.Gap != "" {
+		err = errors.New(string(e.Gap))
+	}
+	return e.Answer, err
 }
 
 func (h *rulerHost) do(f func(node.Now)) {

@@ -152,5 +152,5 @@ func (s *Server) Advance(now node.Now) time.Duration {
 // FillHeartbeat implements node.Role.
 func (s *Server) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	s.backend.FillHeartbeat(now, h)
-	h.StoreFails = s.compactor.StoreFails()
+	h.StoreFails, h.Webhooks = s.compactor.StoreFails(), s.alerts.host.ruler.Webhooks()
 }

@@ -5,6 +5,7 @@ package sim_test
 //   - An alert fires only on windows that are all breaches, and is resolved only by one that is none, or with a reason.
 //   - The episodes of a query come in order. Only its newest notification is repeated, except by a gateway that is no longer the owner.
 //   - No breach is missed, and no alert outlasts a clear window, unless an owner lacked that answer or a notice names the time.
+//   - A window that no gateway had an answer for is named by a notice, or lies within an alert.
 //   - In the end every alert is resolved.
 
 import (
@@ -308,6 +309,9 @@ func (c *cluster) checkWindows(rule *alert.Rule, q *query, segment string) {
 		w, endMS := window{q.row.Key, end, segment}, end.Millis()
 		told := slices.ContainsFunc(c.missed[rule.ID], func(span [2]int64) bool { return span[0] <= endMS && endMS <= span[1] })
 		lacked := slices.ContainsFunc(c.lacks[window{key: w.key, end: end}], func(l lack) bool { return c.heldUntil[l.process] >= max(l.at, *l.patientUntil) })
+		if segment == "" && c.answers[w] == nil && !told && endMS > rule.CreatedMS {
+			c.checkCovered(rule, q, endMS)
+		}
 		if c.answerOf(q, segment, endMS) == nil || c.doubted[w] || told || lacked || len(c.heldFrom) == 0 || c.arrived[w] < c.heldFrom[0] {
 			state = rule.Start()
 			continue
@@ -323,4 +327,16 @@ func (c *cluster) checkWindows(rule *alert.Rule, q *query, segment string) {
 			c.violation("%s should be firing for %s at %.0f: %v; by the receiver it is: %v", rule.ID, q.row.ID+segment, at(endMS), state.Speed.Firing, fires)
 		}
 	}
+}
+
+// checkCovered is for a window that cannot have been judged, and that no notice names.
+func (c *cluster) checkCovered(rule *alert.Rule, q *query, endMS int64) {
+	c.tally["windows without answers within alerts"]++
+	for _, e := range c.episodes {
+		covers := e.Labels["alertname"] == alert.NoDataAlert || e.Labels["query"] == q.row.ID && e.Labels["segment"] == ""
+		if covers && e.Labels["rule"] == rule.ID && e.sinceMS <= endMS && endMS <= e.endMS {
+			return
+		}
+	}
+	c.violation("%s has not judged the window of %s that ends at %.0f, and has not said so", rule.ID, q.row.ID, at(endMS))
 }

@@ -58,6 +58,8 @@ type Heartbeat struct {
 	InTouchMS     int64 `cbor:",omitempty"` // and for how long it has, without a break
 	StoreFails    bool  `cbor:",omitempty"` // a gateway has found that it cannot write to the store of history
 
+	Webhooks *Webhooks `cbor:",omitempty"` // from a gateway
+
 	TurnedAway   TurnedAway `cbor:",omitzero"`  // from a coordinator
 	FirstCluster bool       `cbor:",omitempty"` // from a coordinator: an operator has said that the city has had no other
 
@@ -230,4 +232,14 @@ func (w *Written) Add(other Written) {
 	w.GivenUp = append(w.GivenUp, other.GivenUp...)
 	w.Counted, w.Began = min(w.Counted, other.Counted), max(w.Began, other.Began)
 	w.Unrecorded, w.OthersRecorded = append(w.Unrecorded, other.Unrecorded...), min(w.OthersRecorded, other.OthersRecorded)
+}
+
+// Webhooks is what a gateway has found out about the servers from which posts of alerts get no reply. Each is named by a hash.
+type Webhooks struct {
+	Reached, Unreached []uint64 `cbor:",omitempty"`
+}
+
+// ReachesMoreThan reports whether a gateway reaches some server that another does not. Either may be nil.
+func (w *Webhooks) ReachesMoreThan(other *Webhooks) bool {
+	return w != nil && other != nil && slices.ContainsFunc(other.Unreached, func(server uint64) bool { return slices.Contains(w.Reached, server) })
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -41,7 +42,9 @@ type world struct {
 	files    memfiles.Store
 	speed    func(query string) reading.Speed
 	batches  []*wire.Answers
-	longest  int // Config.LongOutbox
+	ask      Asker
+	shelves  bool // gateways have disks
+	longest  int  // Config.LongOutbox
 	heard    []alert.Notification
 	heardAt  []time.Duration
 	written  int // bytes
@@ -62,7 +65,9 @@ type host struct {
 	gateway *gateway.Gateway
 	ruler   *Ruler
 	now     node.Now
+	shelf   memfiles.Store
 	cut     bool // off from the merger
+	noHook  bool // it cannot reach the receiver
 }
 
 func newWorld(t testing.TB, queries ...string) *world {
@@ -73,7 +78,7 @@ func newWorld(t testing.TB, queries ...string) *world {
 		}
 		return nil
 	}
-	u := &view.Update{Cluster: &view.Cluster{ID: "test", City: city.File{BBox: []float64{0, 0, 0.1, 0.1}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}, RetentionS: 600}}}
+	u := &view.Update{Cluster: &view.Cluster{ID: "test", Version: version.Second, City: city.File{BBox: []float64{0, 0, 0.1, 0.1}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}, RetentionS: 600}}}
 	u.Nodes.Put, u.Queries.Put = map[string]view.Node{"merger": {Role: view.Merger}}, map[string]*view.Query{}
 	for i, id := range queries {
 		u.Queries.Put[id] = &view.Query{
@@ -129,18 +134,22 @@ func (w *world) addRule(id string, r api.Rule) {
 	w.put(control.RulePrefix+id, record)
 }
 
+func answerAt(key uint64, end reading.Second, speed reading.Speed) answer.Answer {
+	if speed == unanswered {
+		return answer.Answer{Query: key, End: end, Status: answer.Incomplete}
+	}
+	a := answer.Answer{Query: key, End: end, Observed: 1, Count: 100, Mean: answer.Mean(speed) * 10, Values: []answer.Value{{Speed: speed, Low: speed, High: speed}}}
+	a.Flow.Newest = a.Mean
+	return a
+}
+
 func (w *world) answer() {
 	b := &wire.Answers{Run: 1, Number: uint64(len(w.batches) + 1), Oldest: 1, Newest: w.Second() - 1}
 	for _, id := range slices.Sorted(maps.Keys(w.view.Queries)) {
 		if w.view.Queries[id].Network != "" || w.waiting {
 			continue
 		}
-		speed := w.speed(id)
-		a := answer.Answer{Query: w.view.Queries[id].Key, End: w.Second(), Observed: 1, Count: 100, Mean: answer.Mean(speed) * 10, Values: []answer.Value{{Speed: speed, Low: speed, High: speed}}}
-		a.Flow.Newest = a.Mean
-		if speed == unanswered {
-			a = answer.Answer{Query: a.Query, End: a.End, Status: answer.Incomplete}
-		}
+		a := answerAt(w.view.Queries[id].Key, w.Second(), w.speed(id))
 		b.Answers = a.Append(b.Answers)
 	}
 	w.batches = append(w.batches, b)
@@ -157,7 +166,11 @@ func (w *world) start() *host {
 	h := &host{Host: w.Host(name), world: w}
 	h.Start(func(env node.Env) node.Logic {
 		h.Env, h.gateway = env, gateway.New(h)
-		h.ruler = New(Config{Gateway: name, Log: slog.New(slog.DiscardHandler), Store: &w.files, LongOutbox: w.longest}, h)
+		config := Config{Gateway: name, Log: slog.New(slog.DiscardHandler), Store: &w.files, LongOutbox: w.longest, Ask: w.ask, Reach: h.reach}
+		if w.shelves {
+			config.Shelf = &h.shelf
+		}
+		h.ruler = New(config, h)
 		return h
 	})
 	h.apply(w.view.Snapshot())
@@ -247,11 +260,17 @@ func (h *host) write(request *control.DutyWrite) error {
 	return nil
 }
 
+func (h *host) reach(string) error {
+	if h.hookDown || h.noHook {
+		return errors.New("the receiver is down")
+	}
+	return nil
+}
+
 func (h *host) Post(_ string, body []byte, then func(node.Now, error)) {
 	var err error
 	h.Background(func() {
-		if h.hookDown {
-			err = errors.New("the receiver is down")
+		if err = h.reach(""); err != nil {
 			return
 		}
 		h.largest = max(h.largest, len(body))

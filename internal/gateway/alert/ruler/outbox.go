@@ -13,16 +13,17 @@ import (
 
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // An outbox is written whole with its shard, so it must stay short. Its older entries spill to pages in the store of history.
-// If the store does not take them either, whole episodes that the receiver has not heard of are dropped, and it is told how many.
+// If the store is away, they go on the gateway's shelf (shelf.go). If that has no room either, whole episodes that the receiver has not heard of are dropped, and it is told how many.
 
 const (
 	pageFolder = "_outbox"
 	// An outbox spills at longOutbox entries, or at a 32nd of that while its webhook fails or the gateway is short of room.
-	// It drops entries at 8 times as many.
+	// While the store is away, it shelves or drops entries at 8 times as many.
 	longOutbox = 1024
 	// maxQueued bounds the entries in a gateway's memory. They may also take only a tenth of what it has for queries.
 	maxQueued, entryBytes = 500_000, 500
@@ -50,10 +51,12 @@ type outbox struct {
 	droppedVersion    int64
 	dropAt            int // no entry can be dropped until the tail is this long
 
-	posting, paging bool // its first entries are being posted; a page is being read or written
-	nextPage        int
-	delivered       []deliveredPage
-	storeFailure    string
+	posting, paging      bool          // its first entries are being posted; a page is being read or written
+	offShelf             bool          // its first page was shelved, and is not on this gateway's shelf
+	readAt, shelvedUntil time.Duration // when to look for that page again, and when to give up on other gateways' shelves
+	nextPage             int
+	delivered            []deliveredPage
+	storeFailure         string
 }
 
 // A pageRun is the pages that one owner has written one after another.
@@ -61,6 +64,12 @@ type pageRun struct {
 	Term  int64 `json:"term"`
 	First int   `json:"first"`
 	Count int   `json:"count"`
+	// Shelved says that the pages were put on that owner's shelf, from which its gateway moves them to the store.
+	Shelved bool `json:"shelved,omitempty"`
+}
+
+func (p pageRun) precedes(next pageRun) bool {
+	return p.Term == next.Term && p.First+p.Count == next.First && p.Shelved == next.Shelved
 }
 
 // A deliveredPage is removed from the store once a version of its shard is committed, which no longer names it.
@@ -74,9 +83,21 @@ type pager struct {
 	queued      int // entries in memory, at the last tick and since
 	meanTail    int // of the outboxes that had one then
 	pageCalls   int
-	storeAwayAt time.Duration // until when the store is left alone, after a failure
-	storeAway   bool
+	shared, own pageStore // the store of history, and the shelf
 }
+
+// A pageStore is a place for pages, and how its last call went.
+type pageStore struct {
+	store.Store
+	fails   bool
+	retryAt time.Duration // until when it is left alone, after a failure
+}
+
+// hasNoRoom reports whether neither place takes pages.
+func (r *Ruler) hasNoRoom() bool { return r.shared.fails && (!r.hasShelf() || r.own.fails) }
+
+// hasShelf reports whether pages may be shelved. An owner of the first cluster version would take them for lost.
+func (r *Ruler) hasShelf() bool { return r.Shelf != nil && r.seen.version >= version.Second }
 
 func (s *shard) pageName(term int64, number int) string {
 	return path.Join(s.rule.ruler.seen.cluster, pageFolder, fmt.Sprintf("%s-%d-%d-%d", s.rule.key, s.index, term, number))
@@ -143,7 +164,7 @@ func (s *shard) forgetSent(now node.Now) {
 
 func (s *shard) turnPage(version int64) {
 	run := &s.pages[0]
-	s.head, s.delivered = nil, append(s.delivered, deliveredPage{s.pageName(run.Term, run.First), version})
+	s.head, s.offShelf, s.delivered = nil, false, append(s.delivered, deliveredPage{s.pageName(run.Term, run.First), version})
 	run.First++
 	run.Count--
 	if run.Count == 0 {
@@ -170,12 +191,17 @@ func (r *Ruler) removeDeliveredPages(s *shard) {
 		return
 	}
 	r.env.Background(func() {
-		for _, name := range names {
-			if withStore(func(ctx context.Context) error { return r.Store.Remove(ctx, name) }) != nil {
-				return
-			}
-		}
+		removeAll(r.Shelf, names)
+		removeAll(r.Store, names)
 	}, func(node.Now) {})
+}
+
+func removeAll(from store.Store, names []string) {
+	for _, name := range names {
+		if from == nil || withStore(func(ctx context.Context) error { return from.Remove(ctx, name) }) != nil {
+			return
+		}
+	}
 }
 
 func withStore(call func(context.Context) error) error {
@@ -186,7 +212,7 @@ func withStore(call func(context.Context) error) error {
 
 // callStore reads or writes a page of a shard in the background, and calls then if that succeeds. The caller must have checked
 // mayCallStore.
-func (r *Ruler) callStore(s *shard, call func(context.Context) error, then func(node.Now)) {
+func (r *Ruler) callStore(s *shard, at *pageStore, call func(context.Context) error, then func(node.Now)) {
 	var err error
 	s.paging = true
 	r.pageCalls++
@@ -194,19 +220,23 @@ func (r *Ruler) callStore(s *shard, call func(context.Context) error, then func(
 		if r.byKey[s.rule.key] != s.rule {
 			return // of an earlier term
 		}
-		s.paging, s.storeFailure, r.storeAway = false, "", err != nil
+		s.paging, s.storeFailure, at.fails = false, "", err != nil
 		r.pageCalls--
 		if err == nil {
 			then(now)
 			return
 		}
-		r.Log.Warn("cannot keep the alerts that wait in the store of history", "rule", s.rule.ID, "error", err)
-		r.storeAwayAt, s.storeFailure = now.Mono+afterStoreFailure, "alerts wait in the store of history: "+err.Error()
+		where := "in the store of history"
+		if at == &r.own {
+			where = "on the gateway's disk"
+		}
+		r.Log.Warn("cannot keep the alerts that wait "+where, "rule", s.rule.ID, "error", err)
+		at.retryAt, s.storeFailure = now.Mono+afterStoreFailure, "alerts wait "+where+": "+err.Error()
 	})
 }
 
-func (r *Ruler) mayCallStore(now node.Now, s *shard) bool {
-	return !s.paging && !s.posting && r.pageCalls < maxPageCalls && now.Mono >= r.storeAwayAt
+func (r *Ruler) mayCallStore(now node.Now, s *shard, at *pageStore) bool {
+	return !s.paging && !s.posting && r.pageCalls < maxPageCalls && now.Mono >= at.retryAt && at.Store != nil
 }
 
 func (r *Ruler) room() int {
@@ -229,7 +259,7 @@ func (r *Ruler) countQueued() {
 }
 
 // awaitsStore reports whether answers should wait until more has been spilled. They are kept for minutes, so that loses nothing.
-func (r *Ruler) awaitsStore() bool { return r.queued > r.room()/2 && r.pageCalls > 0 && !r.storeAway }
+func (r *Ruler) awaitsStore() bool { return r.queued > r.room()/2 && r.pageCalls > 0 && !r.hasNoRoom() }
 
 // shorten spills or drops entries where an outbox is too long.
 func (r *Ruler) shorten(now node.Now, w *rule) {
@@ -242,40 +272,54 @@ func (r *Ruler) shorten(now node.Now, w *rule) {
 		dropAt = short
 	}
 	for _, s := range w.shards {
-		if r.storeAway && len(s.tail) >= max(dropAt, s.dropAt) && !s.paging && !s.posting {
+		if r.hasNoRoom() && len(s.tail) >= max(dropAt, s.dropAt) && !s.paging && !s.posting {
 			s.dropEpisodes(now)
 		}
-		if len(s.tail) >= spillAt && r.mayCallStore(now, s) && now.Mono >= r.settlesAt {
-			r.spill(s)
+		switch {
+		case now.Mono < r.settlesAt:
+		case len(s.tail) >= spillAt && r.mayCallStore(now, s, &r.shared):
+			r.spill(s, &r.shared)
+		case len(s.tail) >= dropAt && r.shared.fails && r.hasShelf() && r.mayCallStore(now, s, &r.own): // No sooner, since a record outlasts this gateway's disk.
+			r.spill(s, &r.own)
 		}
 	}
 }
 
 // spill moves the oldest entries of the tail to a page. A write that has failed may yet take effect, so no name is used twice.
-func (r *Ruler) spill(s *shard) {
+func (r *Ruler) spill(s *shard, to *pageStore) {
 	n, number := min(len(s.tail), r.LongOutbox), s.nextPage
 	name, packed := s.pageName(r.term, number), encode(s.tail[:n])
 	page := append(binary.LittleEndian.AppendUint32(nil, uint32(len(packed))), packed...)
 	s.nextPage++
-	r.callStore(s, func(ctx context.Context) error { return r.Store.Write(ctx, name, page) }, func(now node.Now) {
-		if last := len(s.pages) - 1; last >= 0 && s.pages[last].Term == r.term && s.pages[last].First+s.pages[last].Count == number {
+	r.callStore(s, to, func(ctx context.Context) error { return to.Write(ctx, name, page) }, func(now node.Now) {
+		run := pageRun{r.term, number, 1, to == &r.own}
+		if last := len(s.pages) - 1; last >= 0 && s.pages[last].precedes(run) {
 			s.pages[last].Count++
 		} else {
-			s.pages = append(s.pages, pageRun{r.term, number, 1})
+			s.pages = append(s.pages, run)
 		}
+		r.shelfIsEmpty = r.shelfIsEmpty && !run.Shelved
 		s.tail, s.dropAt = slices.Clone(s.tail[n:]), 0
 		r.queued -= n
 		s.saveWithin(now, 0)
 	})
 }
 
+// placeOfPage returns where to look for a shard's first page.
+func (r *Ruler) placeOfPage(s *shard) *pageStore {
+	if s.pages[0].Shelved && !s.offShelf && r.Shelf != nil {
+		return &r.own
+	}
+	return &r.shared
+}
+
 // readPage fills the head. A page that is gone or damaged is passed over, and the receiver is told.
 func (r *Ruler) readPage(s *shard) {
-	name := s.pageName(s.pages[0].Term, s.pages[0].First)
+	name, from := s.pageName(s.pages[0].Term, s.pages[0].First), r.placeOfPage(s)
 	var entries []*entry
 	var lost error
-	r.callStore(s, func(ctx context.Context) error {
-		packed, err := readSized(ctx, r.Store, name)
+	r.callStore(s, from, func(ctx context.Context) error {
+		packed, err := readSized(ctx, from.Store, name)
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			lost = err
 			return nil
@@ -285,10 +329,15 @@ func (r *Ruler) readPage(s *shard) {
 		}
 		return err
 	}, func(now node.Now) {
+		if errors.Is(lost, fs.ErrNotExist) && r.looksAgain(now, s, from) {
+			return
+		}
 		if lost != nil {
 			r.Log.Error("a file of alerts that waited for their webhook is damaged or gone", "rule", s.rule.ID, "file", name, "error", lost)
 			s.miss(now, alert.Missed{UntilMS: r.seen.millis, Files: 1})
 			entries = nil
+		} else {
+			s.shelvedUntil = 0
 		}
 		s.head = append([]*entry{}, entries...)
 		r.queued += len(entries)

@@ -40,10 +40,10 @@ func (r *Ruler) read(now node.Now) bool {
 		w := r.readable[0]
 		r.readable, w.readable = r.readable[1:], false
 		w.noteRestore(now)
-		if r.awaitsUsual(now, w) { // The next tick looks again.
+		if r.awaitsUsual(now, w) || w.held != nil && r.awaitsAnswers(w) { // The next tick looks again.
 			continue
 		}
-		events, through := r.readFrom(w)
+		events, through, more := r.nextEvents(w)
 		gateway.Prefetch(events)
 		for i := range events {
 			e := &events[i]
@@ -58,7 +58,7 @@ func (r *Ruler) read(now node.Now) bool {
 			}
 		}
 		w.through = latest(w.through, through)
-		if len(events) == w.eventsPerRead() {
+		if more {
 			r.markReadable(w)
 		} else if w.checkDue {
 			w.checkDue = false
@@ -67,6 +67,19 @@ func (r *Ruler) read(now node.Now) bool {
 		judged += len(events) + 1
 	}
 	return len(r.readable) > 0
+}
+
+// nextEvents returns the events that a rule can judge now, how far it has then come, and whether more may be ready.
+func (r *Ruler) nextEvents(w *rule) (events []gateway.Event, through mark, more bool) {
+	if held := w.held; held != nil {
+		w.held = nil
+		return held.filled(), held.through, true
+	}
+	events, through = r.readFrom(w)
+	if r.holdToAsk(w, events, through) {
+		return nil, mark{}, true
+	}
+	return events, through, len(events) == w.eventsPerRead()
 }
 
 // eventsPerRead is 1 for a rule on a network, so that the ruler's other work waits for at most one table.

@@ -102,7 +102,8 @@ func (r *Ruler) load(now node.Now, records map[string][]byte) {
 		r.unsubscribe(w)
 	}
 	r.rules, r.readable, r.byKey, r.byID = nil, nil, map[string]*rule{}, map[string][]*rule{}
-	r.committer, r.pager = committer{checkpointAt: now.Mono}, pager{}
+	r.committer, r.pager = committer{checkpointAt: now.Mono}, pager{shared: pageStore{Store: r.Store, fails: r.Store == nil}, own: pageStore{Store: r.Shelf}}
+	r.asked = &questions{byWindow: map[window]*question{}, countedAt: now.Mono}
 	var judged checkpoint
 	r.decodeRecord(checkpointKey, records[checkpointKey], &judged)
 	keys := slices.Sorted(maps.Keys(records))

@@ -40,6 +40,7 @@ type rule struct {
 	sending
 
 	subscriber *gateway.Subscriber
+	held       *heldRead
 	readable   bool
 	checkDue   bool  // its queries are looked up once it has read their last answers
 	through    mark  // every window up to it has been judged
@@ -167,15 +168,19 @@ func (s *shard) sorted(which func(*match) bool) (found []*match) {
 	return found
 }
 
+// judgedMS returns the time up to which a match's windows have been judged, by this owner or an earlier one.
+func (s *shard) judgedMS(q *gateway.Query, x *match) int64 {
+	return max(s.from.of(q), x.EndMS, s.rule.ruler.unmarkedUntilMS)
+}
+
 // judge takes one answer or gap.
 func (w *rule) judge(now node.Now, e *gateway.Event, a *api.Answer) {
 	q := e.Query
 	s, x := w.matchOf(q.ID)
-	endMS, judgedMS := a.EndMS+q.Delay.Millis(), s.from.of(q)
-	if endMS <= judgedMS {
+	endMS, judgedMS := a.EndMS+q.Delay.Millis(), s.judgedMS(q, x)
+	if endMS <= s.from.of(q) {
 		return
 	}
-	judgedMS = max(judgedMS, x.EndMS, w.ruler.unmarkedUntilMS)
 	if (e.Gap == gateway.Expired || e.Gap == gateway.Changed) && endMS > judgedMS { // These two raise no alert for missing data.
 		s.miss(now, alert.Missed{FromMS: max(a.FirstEndMS+q.Delay.Millis(), judgedMS), UntilMS: endMS, Windows: true})
 	}
@@ -221,6 +226,7 @@ func (w *rule) drop(now node.Now, s *shard, x *match) {
 // retire ends a rule that has been deleted or replaced. It stays until its outboxes are empty.
 func (r *Ruler) retire(now node.Now, w *rule) {
 	r.unsubscribe(w)
+	w.held = nil
 	if w.retiredMS == 0 {
 		w.retiredMS = max(r.seen.millis, w.CreatedMS, 1)
 		w.progressChanged++

@@ -2,7 +2,8 @@
 //
 // The view names one gateway as the owner of all alerts, with a term. Only the owner raises and resolves. Each transition is
 // committed at the coordinators, in one record with its entry in an outbox (record.go, commit.go), and only then posted
-// (sender.go). A new owner loads the records and judges the windows after them. It names the windows that it comes too late for.
+// (sender.go). A new owner loads the records and judges the windows after them. It asks again for the windows that it comes too late for
+// (again.go). A notice names any window that is not judged.
 //
 // The other gateways judge the same answers, only to show the rules' states. They take the alerts that fire from the records.
 //
@@ -29,6 +30,8 @@ import (
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/model/wallclock"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -64,12 +67,16 @@ type Config struct {
 	Gateway string // its name
 	Log     *slog.Logger
 	Store   store.Store // of history
+	Shelf   store.Store // on the gateway's own disk; may be nil
 	Usual   UsualReader
+	Ask     Asker // may be nil
+	// Reach asks a webhook for any reply at all. It is called in the background, and may be nil.
+	Reach func(url string) error
 	// LongOutbox is how many entries of one outbox are spilled to the store in any case. With 0 it is longOutbox.
 	LongOutbox int
 }
 
-// A Ruler's methods must be called one at a time, except for ApplyView.
+// A Ruler's methods must be called one at a time, except for ApplyView and Webhooks.
 type Ruler struct {
 	Config
 	env  Env
@@ -87,9 +94,13 @@ type Ruler struct {
 	byID     map[string][]*rule // includes retired rules
 	readable []*rule
 
+	asked *questions
+
 	reader
 	committer
 	pager
+	shelver
+	prober
 	upgrader
 
 	lastRun      node.Now
@@ -114,6 +125,8 @@ type gatewayState struct {
 	isolated  bool
 	retention time.Duration // of readings; no answer is kept for longer
 	upgraded  bool
+	version   version.Cluster
+	retained  reading.Second // the stations have the readings from it on
 }
 
 // New returns a ruler that knows no rules yet.
@@ -121,7 +134,7 @@ func New(config Config, env Env) *Ruler {
 	if config.LongOutbox == 0 {
 		config.LongOutbox = longOutbox
 	}
-	return &Ruler{Config: config, env: env, zone: time.UTC, news: news{changed: map[string]bool{}}}
+	return &Ruler{Config: config, env: env, zone: time.UTC, asked: new(questions), news: news{changed: map[string]bool{}}}
 }
 
 func isRulersRecord(key string) bool {
@@ -148,7 +161,10 @@ func (r *Ruler) CatchUp(now node.Now) {
 		if v == nil {
 			return
 		}
-		r.seen = gatewayState{v.Cluster.ID, g.Millis(at), g.QueriesRevision(), g.Memory, g.Isolated(), time.Duration(v.City.RetentionS) * time.Second, v.Cluster.IsUpgraded()}
+		r.seen = gatewayState{
+			v.Cluster.ID, g.Millis(at), g.QueriesRevision(), g.Memory, g.Isolated(), time.Duration(v.City.RetentionS) * time.Second, v.Cluster.IsUpgraded(),
+			v.Cluster.Version, v.City.Schedule.Retained(reading.SecondOf(g.Millis(at))),
+		}
 		if name := cmp.Or(v.Cluster.TimeZone, "UTC"); name != r.zone.String() {
 			zone, _ := wallclock.Zone(name) // It was checked when it was set.
 			r.zone = cmp.Or(zone, time.UTC)
@@ -191,6 +207,7 @@ func (r *Ruler) Advance(now node.Now) time.Duration {
 		r.nextTick = now.Mono + tickEvery
 		r.tick(now)
 	}
+	r.askAgain(now)
 	more := !r.holdsGaps(now) && !r.awaitsStore() && now.Mono >= r.settlesAt && r.read(now)
 	wake := r.nextTick
 	for _, w := range r.rules {
@@ -232,6 +249,8 @@ func (r *Ruler) tick(now node.Now) {
 	r.takeLeftovers(now)
 	r.countQueued()
 	r.warnOfNoLeader()
+	r.unshelve(now)
+	r.probeWebhooks(now)
 	for _, w := range r.rules {
 		if w.retiredMS != 0 {
 			r.giveUpIfOld(now, w)
