@@ -12,7 +12,7 @@ import (
 // A station stands by a road, and may have been stolen.
 func keepToRole(v *view.View, m *nodes.Member, h *wire.Heartbeat) {
 	if m.Role != view.Gateway {
-		h.GatewayMemory, h.InTouch, h.InTouchMS, h.StoreFails, h.Webhooks = 0, false, 0, false, nil
+		h.GatewayMemory, h.InTouch, h.InTouchMS, h.StoreFails, h.Webhooks, h.AlertLagMS = 0, false, 0, false, nil, 0
 	}
 	if m.Role != view.Merger {
 		h.Merger = nil

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -80,6 +81,9 @@ func (l *leader) hasLivePartner(now node.Now, m *nodes.Member) bool {
 	return false
 }
 
+// notableAlertLagMS is more than a rule is behind while it waits for one turn.
+const notableAlertLagMS = 10_000
+
 func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 	s := api.NodeStatus{
 		Name: m.Name, Role: string(m.Role), HTTP: m.HTTP, Machine: m.Machine, Zone: m.Zone, NewestVersion: int(m.Versions.Newest.OrFirst()),
@@ -88,6 +92,8 @@ func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 	}
 	if m.Role == view.Station {
 		s.Repair = l.epochs.DescribeStation(now, m)
+	} else if s.Alive && m.AlertLagMS >= notableAlertLagMS {
+		s.Repair = fmt.Sprintf("Its alert rules are %d s behind their answers. If that grows, give the gateways more cores, or have the rules match fewer segments.", m.AlertLagMS/1000)
 	} else if !s.Alive && now.Mono-m.LastSeen > limits.NodeTimeout {
 		s.Repair = whileDown[m.Role]
 		if m.Role == view.Merger && !l.hasLivePartner(now, m) {

@@ -445,6 +445,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A subscription that was left deadlocked a later call in Python](a-subscription-that-was-left-deadlocked-python.md)
 - [A leader that failed to hand over waited twice as long to try again](a-failed-hand-over-was-forgotten.md)
 - [A coordinator that returns and dies again can leave the other two without a leader](a-coordinator-that-dies-again-strands-the-others.md)
+- [Large rules held up everybody's alerts](large-rules-held-up-all-alerts.md)
 - [A coordinator with a full disk called the others out of Raft](a-full-coordinator-called-the-others-out-of-raft.md)
 - [A router that was cut off from the coordinators missed a writer's return](a-router-missed-a-writers-return.md)
 - [One machine's clock dated an epoch an hour ahead](one-machines-clock-dated-an-epoch.md)

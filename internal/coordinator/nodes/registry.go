@@ -66,6 +66,7 @@ type Member struct {
 	InTouchMS     int64             // of a gateway: for how long it has been InTouch
 	StoreFails    bool              // of a gateway: it cannot write to the store of history
 	Webhooks      *wire.Webhooks    // of a gateway
+	AlertLagMS    int64             // of a gateway: how far its rules are behind their answers
 	Archive       *view.Archive     // of a coordinator: the archive's settings in its city file
 	TimeZone      string            // of a coordinator: the time zone in its city file
 
@@ -231,7 +232,7 @@ func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 	}
 	m.CoordinatorMemory = h.CoordinatorMemory
 	m.GatewayMemory, m.InTouch, m.InTouchMS, m.Archive = h.GatewayMemory, h.InTouch, h.InTouchMS, h.Archive
-	m.TimeZone, m.StoreFails, m.Webhooks = h.TimeZone, h.StoreFails, h.Webhooks
+	m.TimeZone, m.StoreFails, m.Webhooks, m.AlertLagMS = h.TimeZone, h.StoreFails, h.Webhooks, h.AlertLagMS
 	if h.Station != nil && !h.Station.Starting && m.Role == view.Station {
 		r.recordStation(m, h.Station)
 	}

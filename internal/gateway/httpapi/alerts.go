@@ -31,7 +31,7 @@ const (
 
 	// maxSelectorRules bounds the rules with a selector. maxMatches bounds the sum of their matches, and is checked when a rule is made.
 	maxSelectorRules = 100
-	maxMatches       = 2_000_000
+	maxMatches       = ruler.MaxMatches
 )
 
 // alertHandlers save, show and delete alert rules.

@@ -14,6 +14,8 @@ import (
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 func TestAGatewayThatStartsLaterResolvesAnAlertUnderTheSameID(t *testing.T) {
@@ -154,5 +156,27 @@ func TestAnIdleRuleNamesNoIDWithControlCharacters(t *testing.T) {
 		if _, err := r.client(0).PutRuleWith(t.Context(), "jam", rule, client.RuleOptions{Idle: true}); err == nil || !strings.Contains(err.Error(), "control characters") {
 			t.Errorf("%+v: got %v", rule, err)
 		}
+	}
+}
+
+func TestAGatewayWhoseRulerHasStoppedIsNotHealthyAndOffersItsDuties(t *testing.T) {
+	r := newHarness(t, 1)
+	r.add("q")
+	r.send(r.ok("q", 1, 100))
+	g := r.gateways[0]
+	look := func() (h wire.Heartbeat, health error) {
+		g.Do(func(now node.Now) {
+			g.FillHeartbeat(now, &h)
+			health = g.Healthy(now)
+		})
+		return h, health
+	}
+	await(func() bool { _, health := look(); return health == nil })
+	host := g.alerts.host
+	host.mu.Lock() // as a step that never ends would
+	defer host.mu.Unlock()
+	host.advancedAt.Add(-2 * int64(stalledAfter))
+	if h, health := look(); health == nil || h.InTouch || h.AlertLagMS < stalledAfter.Milliseconds() {
+		t.Errorf("its health is %v, and its heartbeat %+v", health, h)
 	}
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/internal/gateway"
@@ -16,6 +18,7 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -23,11 +26,13 @@ import (
 // A rulerHost runs a gateway's ruler on the real clock and network, and is its ruler.Env.
 // Its lock is taken before the node's, so nothing inside backend.do may use it.
 type rulerHost struct {
-	ctx      context.Context
-	backend  *backend
-	webhooks webhook.Allowlist
-	started  time.Time
-	wake     chan struct{}
+	ctx        context.Context
+	backend    *backend
+	webhooks   webhook.Allowlist
+	started    time.Time
+	wake       chan struct{}
+	keyring    atomic.Pointer[access.Keyring] // nil until the API is mounted
+	advancedAt atomic.Int64                   // in nanoseconds since started
 
 	mu    sync.Mutex
 	ruler *ruler.Ruler
@@ -37,8 +42,9 @@ func newRulerHost(ctx context.Context, b *backend, o Options, usual ruler.UsualR
 	h := &rulerHost{ctx: ctx, backend: b, webhooks: o.Webhooks, started: time.Now(), wake: make(chan struct{}, 1)}
 	config := ruler.Config{
 		Gateway: o.Name, Log: o.Log, Store: o.History, Usual: usual, LongOutbox: o.longOutbox,
-		Ask:   h.askAgain,
-		Reach: func(url string) error { return o.Webhooks.Reach(ctx, url) },
+		MatchesOf: h.matchesOf,
+		Ask:       h.askAgain,
+		Reach:     func(url string) error { return o.Webhooks.Reach(ctx, url) },
 	}
 	if o.Dir != "" {
 		config.Shelf = shelf{store.Folder(filepath.Join(o.Dir, "outbox"))}
@@ -98,8 +104,40 @@ func (h *rulerHost) run() {
 		case <-h.ctx.Done():
 			return
 		}
-		h.do(func(now node.Now) { timer.Reset(h.ruler.Advance(now)) })
+		h.do(func(now node.Now) {
+			timer.Reset(h.ruler.Advance(now))
+			h.advancedAt.Store(int64(time.Since(h.started)))
+		})
 	}
+}
+
+// stalledAfter is far longer than the ruler sleeps, or takes for the largest table.
+const stalledAfter = 30 * time.Second
+
+// idle returns for how long the ruler has not finished a step. It takes no lock, so it answers while the ruler hangs.
+func (h *rulerHost) idle() time.Duration {
+	return time.Since(h.started) - time.Duration(h.advancedAt.Load())
+}
+
+// stalled returns an error if the ruler has stopped advancing.
+func (h *rulerHost) stalled() error {
+	if idle := h.idle(); idle > stalledAfter {
+		return fmt.Errorf("this gateway has judged no alert rule for %v", idle.Round(time.Second))
+	}
+	return nil
+}
+
+// lag returns how far the rules are behind their answers, in whole seconds.
+func (h *rulerHost) lag() time.Duration {
+	const sleep = time.Second
+	return max(h.ruler.Lag(), h.idle()-sleep).Truncate(time.Second)
+}
+
+func (h *rulerHost) matchesOf(owner string) int {
+	if keyring := h.keyring.Load(); keyring != nil {
+		return keyring.MostFollowed(owner)
+	}
+	return 0
 }
 
 func (h *rulerHost) Gateway(f func(node.Now, *gateway.Gateway)) {

@@ -134,6 +134,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 // Mount serves the API and its OpenAPI document on mux.
 func (s *Server) Mount(mux *access.Router) {
 	s.tokens.keyring = mux.Keyring()
+	s.alerts.host.keyring.Store(mux.Keyring())
 	s.routes.mount(mux, s.backend)
 }
 
@@ -153,4 +154,13 @@ func (s *Server) Advance(now node.Now) time.Duration {
 func (s *Server) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	s.backend.FillHeartbeat(now, h)
 	h.StoreFails, h.Webhooks = s.compactor.StoreFails(), s.alerts.host.ruler.Webhooks()
+	h.AlertLagMS = s.alerts.host.lag().Milliseconds()
+	if s.alerts.host.stalled() != nil { // The leader then gives its duties to another gateway.
+		h.InTouch, h.InTouchMS = false, 0
+	}
+}
+
+// Healthy returns nil once the gateway has caught up, for as long as its ruler advances.
+func (s *Server) Healthy(now node.Now) error {
+	return cmp.Or(s.backend.Healthy(now), s.alerts.host.stalled())
 }

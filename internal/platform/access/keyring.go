@@ -64,6 +64,18 @@ func (k *Keyring) ApplyView(records map[string][]byte) {
 	k.changed = make(chan struct{})
 }
 
+// MostFollowed returns the limit `followed` of the tokens with a name, or 0 if there is none.
+func (k *Keyring) MostFollowed(name string) (most int) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, p := range k.principals {
+		if p.Name == name {
+			most = max(most, p.Limits.Followed)
+		}
+	}
+	return most
+}
+
 // Find returns the principal of a token.
 func (k *Keyring) Find(ctx context.Context, secret string) (*Principal, error) {
 	if k.Disabled() {

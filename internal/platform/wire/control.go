@@ -58,7 +58,8 @@ type Heartbeat struct {
 	InTouchMS     int64 `cbor:",omitempty"` // and for how long it has, without a break
 	StoreFails    bool  `cbor:",omitempty"` // a gateway has found that it cannot write to the store of history
 
-	Webhooks *Webhooks `cbor:",omitempty"` // from a gateway
+	Webhooks   *Webhooks `cbor:",omitempty"` // from a gateway
+	AlertLagMS int64     `cbor:",omitempty"` // how far a gateway's rules are behind their answers
 
 	TurnedAway   TurnedAway `cbor:",omitzero"`  // from a coordinator
 	FirstCluster bool       `cbor:",omitempty"` // from a coordinator: an operator has said that the city has had no other

@@ -44,11 +44,16 @@ type question struct {
 	answer *answer.Answer // nil unless it is complete
 }
 
-// A heldRead is the events that a rule has read, and will judge once its questions are done.
+// A heldRead is the events that a rule has read, and will judge in a later turn, once any questions are done.
 type heldRead struct {
 	events    []gateway.Event
 	through   mark
 	questions map[int][]*question // by the index of their gap, in order
+}
+
+func (w *rule) hold(events []gateway.Event, through mark, asked map[int][]*question) {
+	w.held = &heldRead{slices.Clone(events), through, asked}
+	clear(events) // or the next read would use their memory again
 }
 
 // holdToAsk asks for the windows of some events that are no longer kept. If there are any, it takes the events and reports true.
@@ -68,8 +73,7 @@ func (r *Ruler) holdToAsk(w *rule, events []gateway.Event, through mark) bool {
 		}
 	}
 	if asked != nil {
-		w.held = &heldRead{slices.Clone(events), through, asked}
-		clear(events) // or the next read would use their memory again
+		w.hold(events, through, asked)
 	}
 	return asked != nil
 }

@@ -37,10 +37,13 @@ type motorway struct {
 
 const motorwaySegments, refreshS = 12, 10
 
-func newMotorway(t testing.TB) *motorway {
+func newMotorway(t testing.TB) *motorway { return newMotorwayOf(t, motorwaySegments) }
+
+func newMotorwayOf(t testing.TB, segments int) *motorway {
 	var all []api.Street
-	for i := range motorwaySegments {
-		line := [][2]float64{{0.004 * float64(i), 0}, {0.004 * float64(i+1), 0}}
+	for i := range segments {
+		x, y := float64(i%100), 0.001*float64(i/100)
+		line := [][2]float64{{0.004 * x, y}, {0.004 * (x + 1), y}}
 		all = append(all, api.Street{
 			ID: fmt.Sprintf("m%02d", i), Geometry: api.StreetLine{Type: "LineString", Coordinates: line}, Properties: api.StreetProperties{Name: "A 1", Kind: "motorway", OneWay: true, LimitMPS: 25},
 		})
@@ -48,7 +51,7 @@ func newMotorway(t testing.TB) *motorway {
 	on, _, err := roads.NewMap(all, roads.Options{AccuracyM: 8})
 	m := &motorway{world: newWorld(t), on: on, traffic: func() string { return "" }, observed: func() float64 { return 1 }}
 	m.must(err)
-	m.put(view.NetworkPrefix+"city", (&view.Network{Name: "city", Versions: []view.NetworkVersion{{Version: on.Version(), Segments: motorwaySegments}}}).Encode())
+	m.put(view.NetworkPrefix+"city", (&view.Network{Name: "city", Versions: []view.NetworkVersion{{Version: on.Version(), Segments: segments}}}).Encode())
 	var u view.Update
 	u.Queries.Put = map[string]*view.Query{"roads": {
 		ID: "roads", Key: 1, FirstEnd: (sim.StartTime/refreshS + 1) * refreshS, Request: []byte(`{}`), Spec: view.Spec{Network: "city", Quantiles: []float64{0.5}, Window: 300, Refresh: refreshS},
@@ -63,7 +66,7 @@ func (m *motorway) answer() {
 		return
 	}
 	var p table.Piece
-	p.Reset(table.Header{Window: table.Window{Query: 1, End: m.Second(), Version: m.on.Version(), Segments: motorwaySegments}}, nil, 1, 1)
+	p.Reset(table.Header{Window: table.Window{Query: 1, End: m.Second(), Version: m.on.Version(), Segments: m.on.Segments()}}, nil, 1, 1)
 	rowOf := func(speed reading.Speed) *table.Row {
 		a := answer.Answer{Observed: m.observed(), Count: 1000, Mean: answer.Mean(speed) * 10, Values: []answer.Value{{Speed: speed, Low: speed, High: speed}}}
 		a.Flow = answer.Flow{Newest: a.Mean, Fleet: answer.Fleet{Others: 900, MeanAside: a.Mean, Sampling: answer.Sampling{Vehicles: 30}}}

@@ -73,7 +73,7 @@ func (w *rule) beginOutage(now node.Now, x *match) {
 	if w.WatchesMany() {
 		o.Subject = alert.Subject{Query: x.Query, Name: x.Subject.Name} // One query's labels would misroute the others' alert.
 	}
-	o.Unlabelled = false
+	o.Unlabelled, o.OverLimit = false, w.overLimit
 	w.outages.Open = append(w.outages.Open, o)
 	o.raising = w.shards[0].enqueue(now, o.Event)
 }

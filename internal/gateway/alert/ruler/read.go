@@ -28,45 +28,69 @@ type reader struct {
 	traffic gateway.TrafficReader
 }
 
-func (r *Ruler) markReadable(w *rule) {
-	if !w.readable && w.retiredMS == 0 && r.byKey[w.key] == w {
-		w.readable, r.readable = true, append(r.readable, w)
+// read judges some answers: those of the small rules in turn, and then those of one large rule. It reports whether more wait.
+func (r *Ruler) read(now node.Now) bool {
+	t := &r.turns
+	for judged := 0; judged < eventsPerAdvance && len(t.small) > 0; {
+		w := t.small[0]
+		t.small = t.small[1:]
+		judged += 1 + r.takeTurn(now, w)
 	}
+	if len(t.large) > 0 {
+		r.takeTurn(now, t.nextLarge())
+	}
+	return len(t.small)+len(t.large) > 0
 }
 
-// read judges some answers, the rules in turn. It reports whether more wait.
-func (r *Ruler) read(now node.Now) bool {
-	for judged := 0; judged < eventsPerAdvance && len(r.readable) > 0; {
-		w := r.readable[0]
-		r.readable, w.readable = r.readable[1:], false
-		w.noteRestore(now)
-		if r.awaitsUsual(now, w) || w.held != nil && r.awaitsAnswers(w) { // The next tick looks again.
-			continue
-		}
-		events, through, more := r.nextEvents(w)
-		gateway.Prefetch(events)
-		for i := range events {
-			e := &events[i]
-			if e.Gap == "" && !w.canJudge(e) {
-				e.Gap, e.GapFrom = gateway.Unanswered, e.Answer.End
-			}
-			if e.Table != nil {
-				judged += w.judgeTable(now, e)
-				e.Table = nil // so that it can be freed
-			} else {
-				w.judge(now, e, r.converter.Answer(e))
-			}
-		}
-		w.through = latest(w.through, through)
-		if more {
-			r.markReadable(w)
-		} else if w.checkDue {
-			w.checkDue = false
-			r.checkQueries(now, w)
-		}
-		judged += len(events) + 1
+// takeTurn judges a rule's next events, and returns how many answers they had.
+func (r *Ruler) takeTurn(now node.Now, w *rule) (judged int) {
+	w.readable = false
+	w.noteRestore(now)
+	if r.awaitsUsual(now, w) || w.held != nil && r.awaitsAnswers(w) { // The next tick looks again.
+		return 0
 	}
-	return len(r.readable) > 0
+	events, through, more := r.nextEvents(w)
+	gateway.Prefetch(events)
+	w.isLarge, w.backlogMS = w.isLarge && len(events) == 0, 0
+	for i := range events {
+		e := &events[i]
+		n := w.judgeEvent(now, e)
+		judged += n
+		w.isLarge, w.backlogMS = n > eventsPerRead, (e.Answer.End + e.Query.Delay).Millis()
+		e.Table = nil // so that it can be freed
+		if rest := events[i+1:]; w.isLarge && len(rest) > 0 {
+			w.hold(rest, through, nil)
+			through, more = mark{}, true
+			break
+		}
+	}
+	w.through = latest(w.through, through)
+	if more {
+		r.markReadable(w)
+		return judged
+	}
+	w.backlogMS = 0
+	if w.checkDue {
+		w.checkDue = false
+		r.checkQueries(now, w)
+	}
+	return judged
+}
+
+// judgeEvent returns how many answers an event had.
+func (w *rule) judgeEvent(now node.Now, e *gateway.Event) int {
+	if e.Gap == "" && !w.canJudge(e) {
+		e.Gap, e.GapFrom = gateway.Unanswered, e.Answer.End
+	}
+	switch {
+	case e.Table == nil:
+		w.judge(now, e, w.ruler.converter.Answer(e))
+	case w.admits(e):
+		return w.judgeTable(now, e)
+	default:
+		w.judgeAsGap(now, e)
+	}
+	return 1
 }
 
 // nextEvents returns the events that a rule can judge now, how far it has then come, and whether more may be ready.
@@ -82,7 +106,7 @@ func (r *Ruler) nextEvents(w *rule) (events []gateway.Event, through mark, more 
 	return events, through, len(events) == w.eventsPerRead()
 }
 
-// eventsPerRead is 1 for a rule on a network, so that the ruler's other work waits for at most one table.
+// eventsPerRead is 1 for a rule on a network, so that it keeps no table from being freed while it waits for its next turn.
 func (w *rule) eventsPerRead() int {
 	if w.OnNetwork {
 		return 1
@@ -146,6 +170,7 @@ func (r *Ruler) checkQueries(now node.Now, w *rule) {
 			w.swept = -1 // Its last answers may still come, and a match that is gone must be forgotten later.
 			if x.Segment == "" {
 				delete(w.networks, x.Query)
+				delete(w.selected, x.Query)
 			}
 			switch {
 			case w.Query != "" && x.Segment == "":

@@ -101,7 +101,8 @@ func (r *Ruler) load(now node.Now, records map[string][]byte) {
 	for _, w := range r.rules {
 		r.unsubscribe(w)
 	}
-	r.rules, r.readable, r.byKey, r.byID = nil, nil, map[string]*rule{}, map[string][]*rule{}
+	r.rules, r.byKey, r.byID = nil, map[string]*rule{}, map[string][]*rule{}
+	r.turns.small, r.turns.large, r.turns.lastOf = nil, nil, map[string]int{}
 	r.committer, r.pager = committer{checkpointAt: now.Mono}, pager{shared: pageStore{Store: r.Store, fails: r.Store == nil}, own: pageStore{Store: r.Shelf}}
 	r.asked = &questions{byWindow: map[window]*question{}, countedAt: now.Mono}
 	var judged checkpoint

@@ -37,11 +37,16 @@ type rule struct {
 	networks map[string]*watchedNetwork // by query
 	usual    map[int64]*usualHour       // by its start
 	outages  outages
+
+	selected  map[string]selection // by query
+	overLimit bool
 	sending
 
 	subscriber *gateway.Subscriber
 	held       *heldRead
 	readable   bool
+	isLarge    bool  // its last turn ended with a large table
+	backlogMS  int64 // when the window was due that it judged last, if more wait
 	checkDue   bool  // its queries are looked up once it has read their last answers
 	through    mark  // every window up to it has been judged
 	swept      int64 // the revision of the queries that the matches are known to agree with
@@ -97,7 +102,7 @@ const keyLength = 16
 func keyOf(text []byte) string { return fmt.Sprintf("%x", sha256.Sum256(text))[:keyLength] }
 
 func (r *Ruler) newRule(text []byte) (w *rule, err error) {
-	w = &rule{ruler: r, text: text, key: keyOf(text), counts: map[string]int{}, networks: map[string]*watchedNetwork{}, usual: map[int64]*usualHour{}, swept: -1}
+	w = &rule{ruler: r, text: text, key: keyOf(text), counts: map[string]int{}, networks: map[string]*watchedNetwork{}, usual: map[int64]*usualHour{}, selected: map[string]selection{}, swept: -1}
 	if err = json.Unmarshal(text, &w.Rule); err != nil {
 		return nil, err
 	}
@@ -239,6 +244,7 @@ func (r *Ruler) retire(now node.Now, w *rule) {
 	}
 	clear(w.counts)
 	clear(w.networks)
+	clear(w.selected)
 	w.endEmptyOutages(now)
 }
 

@@ -70,13 +70,15 @@ type Config struct {
 	Shelf   store.Store // on the gateway's own disk; may be nil
 	Usual   UsualReader
 	Ask     Asker // may be nil
+	// MatchesOf returns how many segments a token's rules may match, or 0 for no limit of its own. It may be nil.
+	MatchesOf func(owner string) int
 	// Reach asks a webhook for any reply at all. It is called in the background, and may be nil.
 	Reach func(url string) error
 	// LongOutbox is how many entries of one outbox are spilled to the store in any case. With 0 it is longOutbox.
 	LongOutbox int
 }
 
-// A Ruler's methods must be called one at a time, except for ApplyView and Webhooks.
+// A Ruler's methods must be called one at a time, except for ApplyView, Webhooks and Lag.
 type Ruler struct {
 	Config
 	env  Env
@@ -89,10 +91,10 @@ type Ruler struct {
 	term     int64 // 0 unless this gateway is the owner
 	ended    int64 // a term that the leader has said is over
 
-	rules    []*rule
-	byKey    map[string]*rule
-	byID     map[string][]*rule // includes retired rules
-	readable []*rule
+	rules []*rule
+	byKey map[string]*rule
+	byID  map[string][]*rule // includes retired rules
+	turns turns
 
 	asked *questions
 
@@ -251,6 +253,8 @@ func (r *Ruler) tick(now node.Now) {
 	r.warnOfNoLeader()
 	r.unshelve(now)
 	r.probeWebhooks(now)
+	r.limitMatches()
+	r.measureLag()
 	for _, w := range r.rules {
 		if w.retiredMS != 0 {
 			r.giveUpIfOld(now, w)

@@ -48,7 +48,7 @@ func (w *rule) judgeTable(now node.Now, whole *gateway.Event) int {
 	if w.Bottleneck {
 		othersLack = w.judgeBottlenecks(now, n, whole)
 	} else {
-		for _, segment := range n.segments {
+		for _, segment := range w.sift(n, whole) {
 			r.rows.Read(whole, segment, &r.row)
 			othersLack = w.judgeRow(now, n, &r.row, &room) || othersLack
 		}
@@ -86,10 +86,7 @@ func (w *rule) judgeRow(now node.Now, n *watchedNetwork, e *gateway.Event, room 
 	if x != nil {
 		from, x.table = x.State, n.tables
 	}
-	to := from
-	if (e.Answer.End + q.Delay).Millis() > s.from.of(q) {
-		to = w.against(e).Judge(from, place, r.converter.Answer(e), e.Answer.Flow)
-	}
+	to := w.judgedRow(s, from, e, &r.converter)
 	if to.Data.SinceMS != 0 && from.Data.SinceMS == 0 {
 		*room--
 		if *room < 0 {

@@ -1,0 +1,91 @@
+package ruler
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// watchAll makes a token's rule on every segment of the motorway.
+func (m *motorway) watchAll(id, owner string) {
+	rule := api.Rule{Selector: "road=motorway", Quantile: 0.5, BelowMPS: new(4.0), Webhook: "http://receiver/"}
+	record, _ := json.Marshal(alert.Rule{ID: id, Owner: owner, CreatedMS: m.Millis() - 1, Rule: rule})
+	m.put(control.RulePrefix+id, record)
+}
+
+func TestRulesThatComeToMatchTooManySegmentsSaySoUntilThereIsRoom(t *testing.T) {
+	m := newMotorway(t)
+	owner := m.start()
+	owner.ruler.MatchesOf = func(token string) int { return map[string]int{"planner": motorwaySegments}[token] }
+	m.giveAlertsTo(owner)
+	m.watchAll("first", "planner")
+	m.watchAll("second", "planner")
+	m.watchAll("third", "")
+	m.drive("", time.Minute)
+	if n := m.expect("NoData firing")[0]; n.Labels["rule"] != "second" || !strings.Contains(n.Annotations["summary"], "judges no segments") {
+		t.Errorf("got %+v", n)
+	}
+	m.put(control.RulePrefix+"first", nil)
+	m.Run(time.Minute)
+	m.expect("NoData resolved")
+}
+
+func TestALargeTableEndsARulesTurnAndOwnersTakeTurns(t *testing.T) {
+	m := newMotorwayOf(t, 2*eventsPerRead)
+	h := m.start()
+	for i := range 10 {
+		m.watchAll(fmt.Sprint("greedy-", i), "planner")
+	}
+	m.watchAll("modest", "")
+	m.Run(time.Minute)
+	judged := func(id string) int { return h.ruler.standing(id).networks["roads"].tables }
+	before := judged("modest")
+	h.ruler.settlesAt = never // so that 12 tables wait for each rule
+	m.Run(2 * time.Minute)
+	h.Do(func(now node.Now) {
+		for range 24 {
+			h.ruler.read(now)
+		}
+		h.ruler.measureLag()
+		if modest, greedy := judged("modest")-before, judged("greedy-0")-before; modest != 12 || greedy > 2 || h.ruler.Lag() < time.Minute {
+			t.Errorf("one owner's rule has judged %d tables, and one of the other's %d; the lag is %v", modest, greedy, h.ruler.Lag())
+		}
+		h.ruler.settlesAt = 0
+	})
+	m.Run(5 * s)
+	if h.ruler.Lag() != 0 {
+		t.Errorf("the lag stays %v", h.ruler.Lag())
+	}
+}
+
+func TestALargeTableIsJudgedAlikeOnOneCoreAndOnMany(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	results := map[string]bool{}
+	for _, cores := range []int{1, 4} {
+		runtime.GOMAXPROCS(cores)
+		m := newMotorwayOf(t, 3*segmentsPerSift)
+		h := m.start()
+		m.giveAlertsTo(h)
+		m.watchAll("jam", "")
+		m.drive(strings.Repeat("#_?"+strings.Repeat(".", 247), 12), 30*s)
+		a, _ := h.ruler.Alert("jam")
+		m.drive("", 30*s)
+		if a.Matches.Firing != 12 || a.Matches.NoData != 12 || a.Matches.Normal != 3*segmentsPerSift-36 {
+			t.Errorf("on %d cores: %+v", cores, a.Matches)
+		}
+		results[fmt.Sprint(m.heard)] = true
+	}
+	if len(results) != 1 {
+		t.Errorf("the receiver hears %v", slices.Collect(maps.Keys(results)))
+	}
+}
