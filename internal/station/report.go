@@ -113,7 +113,7 @@ func (s *Station) votes(id city.StationID) bool {
 
 func (g *group) report(now node.Now) wire.GroupLoad {
 	s := g.station
-	load := wire.GroupLoad{Group: g.id, Copying: g.durable(now) != nil || s.frames.HasGaps(g.id), Voting: g.sitting() != nil}
+	load := wire.GroupLoad{Group: g.id, Copying: g.durable(now) != nil, Voting: g.sitting() != nil}
 	load.Awaits = append(s.frames.AwaitedFormers(g.id), s.arrivals.AwaitedFormers(g.id)...)
 	for _, seat := range g.seats {
 		load.Sealed = max(load.Sealed, seat.newestSeal())

@@ -130,6 +130,19 @@ func (d *Disk) Snapshot() Image {
 	return image
 }
 
+// Durable copies what is sure to be left of one folder's files after a power loss.
+func (d *Disk) Durable(path string) map[string][]byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	files := map[string][]byte{}
+	if dir := d.dirs[path]; dir != nil {
+		for name, n := range dir.durable {
+			files[name] = slices.Clone(n.durable)
+		}
+	}
+	return files
+}
+
 // Rollback replaces everything on the disk by an image. Open files are unusable afterwards.
 func (d *Disk) Rollback(image Image) {
 	d.mu.Lock()

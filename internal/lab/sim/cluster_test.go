@@ -258,7 +258,7 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 	if err != nil {
 		env.Fail(err)
 	}
-	return &metered{Role: m.station, machine: m, sent: m.Sent}
+	return &metered{Role: &watched{Station: m.station, cluster: c, machine: m}, machine: m, sent: m.Sent}
 }
 
 // hardwareOf returns a machine's identity. It goes with the disk, so a copy of a machine has another, even under the same name.

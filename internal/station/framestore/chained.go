@@ -194,7 +194,7 @@ func (st *Store) SyncedThrough(series Series, from, to reading.Second) reading.S
 			if e.second > through+1 {
 				break
 			}
-			if e.segment != 0 && !e.damaged {
+			if e.segment != 0 && !e.damaged && !e.isUnread() {
 				through = e.second
 			}
 		}

@@ -18,6 +18,8 @@ type formers struct {
 	copied map[string]finishedEpochs // by station: the epochs that it had finished when all its frames were last fetched
 	sought reading.Second            // a due second that a merger has asked for in vain, or 0
 	askNow bool
+
+	filled, synced int // how many frames were fetched while the series had gaps, and how many of those are known to be durable
 }
 
 // finishedEpochs are the epochs of which a station has made all the frames that it will make: those up to newest, with some
@@ -63,10 +65,11 @@ func (st *Store) AwaitedFormers(group city.StationID) (stations []city.StationID
 	return slices.Compact(stations)
 }
 
-// HasGaps reports whether this member lacks sealed seconds of a group that a former member may have.
-func (st *Store) HasGaps(group city.StationID) bool {
-	idx := st.index(Series{Group: group})
-	return idx != nil && len(st.mayFillGaps(idx)) > 0
+// syncFilled makes the frames that have filled a series' gaps durable, with their digests.
+func (st *Store) syncFilled(idx *seriesIndex) {
+	if f, filled := &idx.formers, idx.formers.filled; f.synced < filled {
+		st.whenSynced(func() { f.synced = max(f.synced, filled) })
+	}
 }
 
 // mayFillGaps returns the former members that may have first frames of closed epochs which this member lacks.
@@ -78,8 +81,10 @@ func (st *Store) mayFillGaps(idx *seriesIndex) []city.StationID {
 	wanted := st.Wanted(group, st.oldest(group, max(idx.age.second, st.newest)), Margin)
 	for i, epochs := 0, st.view.Groups[group].Epochs; i < len(epochs); i++ {
 		e := &epochs[i]
-		if from, to := max(e.First, wanted), e.Record.Second; e.Closed && e.First != 0 && from <= to && len(idx.between(from, to)) <= int(to-from) {
-			return st.mayHave(idx, from)
+		if from, to := max(e.First, wanted), e.Record.Second; e.Closed && e.First != 0 && from <= to {
+			if stations := st.mayHave(idx, from); len(stations) == 0 || !idx.hasAll(from, to) {
+				return stations
+			}
 		}
 	}
 	return nil

@@ -41,6 +41,7 @@ type seriesIndex struct {
 	newest        reading.Second           // the newest second that is known to be sealed
 	copiedThrough reading.Second           // up to this second, the station has all the frames that some other member had
 	offers        map[reading.Second]offer // by second: one member's offer of a frame whose digest is lost
+	unread        bool                     // some of the frames that were found at the start have yet to be read (check.go)
 	age           age
 	digestTimer   digestTimer
 	handoff       handoff
@@ -76,6 +77,17 @@ func (idx *seriesIndex) put(e entry) {
 	idx.entries = slices.Insert(idx.entries, idx.search(e.second+1), e)
 	idx.newest = max(idx.newest, e.second)
 	idx.handoff.id += e.sum
+}
+
+// hasAll reports whether each of the seconds from from to to inclusive has a frame that is not known to be damaged.
+func (idx *seriesIndex) hasAll(from, to reading.Second) bool {
+	next := from
+	for _, e := range idx.between(from, to) {
+		if e.second == next && !e.damaged {
+			next++
+		}
+	}
+	return next > to
 }
 
 // sums returns the checksums of the intact frames of the seconds from to to inclusive.

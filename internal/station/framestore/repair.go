@@ -53,7 +53,7 @@ type repairTask struct {
 	through   reading.Second // the last second that the digests cover
 	final     bool           // the digests are final, by areFinal
 	round     int            // the startupRepair's round when the digests came
-	// the task has passed over frames that could not be checked yet, and so does not count as finished
+	// the task has passed over frames that could not be checked yet, or that this station had yet to read, and so does not count as finished
 	unchecked  bool
 	unproved   bool           // the peer, a former member, has sent a frame whose digest no member has
 	epochs     finishedEpochs // the epochs that the peer had finished
@@ -138,9 +138,7 @@ func (st *Store) digests(idx *seriesIndex) *wire.FrameDigests {
 // fetch what the sender has and it lacks.
 func (st *Store) receiveDigests(from string, m *wire.FrameDigests) {
 	if idx := st.index(m.Series); idx != nil && m.Ask {
-		reply := st.digests(idx)
-		reply.Restored = reply.Restored && !slices.ContainsFunc(st.mayFillGaps(idx), named(from)) // A former member whose frames are still needed must not be told that its disk can go.
-		st.env.Send(from, reply)
+		st.env.Send(from, st.digests(idx))
 	} else if m.Ask && !st.isMember(m.Group) && st.hasSeat(from, m.Group) { // The member waits to hear from this former member, even if it has no frames.
 		st.env.Send(from, st.digests(&seriesIndex{series: m.Series}))
 	}
@@ -155,7 +153,7 @@ func (st *Store) receiveDigests(from string, m *wire.FrameDigests) {
 	}
 	idx := st.indexFor(m.Series)
 	task := &repairTask{peer: from, series: m.Series, handoffID: m.HandoffID, through: m.To, final: st.areFinal(m), round: idx.startupRepair.round}
-	task.epochs = finishedEpochs{m.Epoch, m.Unfinished}
+	task.epochs, task.unchecked = finishedEpochs{m.Epoch, m.Unfinished}, idx.unread
 	for i, digest := range m.Digests {
 		first := m.From + reading.Second(i*wire.DigestSpan)
 		last := min(first+wire.DigestSpan-1, m.To, math.MaxInt64-1) // The last bound keeps a loop over these seconds from overflowing.
@@ -262,6 +260,7 @@ func (st *Store) ask(task *repairTask) bool {
 // finishTask is called when nothing is left to fetch from a peer. Unless some frames could not be checked, the peer then counts
 // as copied, for a hand-off and for the station's health.
 func (st *Store) finishTask(task *repairTask) {
+	st.syncFilled(st.indexFor(task.series))
 	if task.unchecked {
 		return
 	}
@@ -288,9 +287,14 @@ func (st *Store) receiveRepairReply(now node.Now, from string, m *wire.RepairRep
 		return
 	}
 	task, size := st.repairs.tasks[i], 0
+	idx, repaired := st.indexFor(task.series), st.repaired
+	hadGaps := len(st.mayFillGaps(idx)) > 0
 	for _, b := range m.Frames {
 		st.take(now, task, b)
 		size += len(b)
+	}
+	if hadGaps {
+		idx.formers.filled += st.repaired - repaired
 	}
 	p := &task.mismatches[len(task.mismatches)-1]
 	if m.Through < p.next {

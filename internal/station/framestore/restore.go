@@ -1,6 +1,7 @@
 package framestore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -33,8 +34,8 @@ func (r *startupRepair) postpone(task *repairTask) {
 	r.postponed = append(slices.DeleteFunc(r.postponed, func(o *repairTask) bool { return o.peer == task.peer }), task)
 }
 
-// Restored returns nil once the station has compared its frames with the members of all its groups. Otherwise the error says from
-// whom it is still copying, or for which member of a former group it waits.
+// Restored returns nil once the store is a whole copy of each of the station's groups, and the members of each group that it has
+// left are. Otherwise the error says what it waits for.
 func (st *Store) Restored() error {
 	for _, idx := range st.indexes {
 		if err := st.GroupRestored(idx.series.Group); err != nil {
@@ -50,13 +51,39 @@ func (st *Store) GroupRestored(group city.StationID) error {
 		if idx.series.Group != group {
 			continue
 		}
-		if peer, ok := st.awaited(idx); ok && idx.startupRepair.member {
-			return fmt.Errorf("group %d: copying any frames that it is missing from %s", group, peer)
-		} else if ok {
-			return fmt.Errorf("group %d: another station has its seat, and %s may still be copying frames or catching up", group, peer)
+		if err := st.whyNotWhole(idx); err != nil {
+			return fmt.Errorf("group %d: %w", group, err)
 		}
 	}
 	return nil
+}
+
+// whyNotWhole is the one definition of a whole copy of a series. A member is one if it has read its own frames, and has synced every
+// earlier frame that a present or former member may have.
+func (st *Store) whyNotWhole(idx *seriesIndex) error {
+	peer, awaits := st.awaited(idx)
+	switch formers := st.mayFillGaps(idx); {
+	case !idx.startupRepair.member && awaits:
+		return fmt.Errorf("another station has its seat, and %s may still be copying frames or catching up", peer)
+	case !idx.startupRepair.member:
+	case idx.unread:
+		return errors.New("checking the frames on its disk")
+	case awaits:
+		return fmt.Errorf("copying any frames that it is missing from %s", peer)
+	case len(formers) > 0:
+		return fmt.Errorf("it lacks frames that %s may have: start that station with its disk", formers[0].Name())
+	case idx.formers.synced < idx.formers.filled:
+		return errors.New("saving the frames that it has copied")
+	}
+	return nil
+}
+
+// noteLoss is called when a frame has turned out to be damaged. The station is then no whole copy until it has asked the others again.
+func (idx *seriesIndex) noteLoss() {
+	idx.digestTimer.reset()
+	if r := &idx.startupRepair; r.member {
+		r.due, r.compared, r.round, idx.formers.copied = true, nil, r.round+1, nil
+	}
 }
 
 // missing counts the first frames that a member is still missing after it has copied what the others have.

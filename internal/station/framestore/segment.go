@@ -178,7 +178,7 @@ func scan(kind Kind, file disk.File, size int64, number uint32) []record {
 		encoded, ok = decompress(kind, encoded, b, sum)
 		if ok {
 			series, second, _ := kind.Peek(encoded)
-			records = append(records, record{series, entry{second: second, sum: sum, segment: number, offset: uint32(offset), size: length}})
+			records = append(records, record{series, entry{second: second, sum: sum, storedSum: xxhash.Sum64(b), segment: number, offset: uint32(offset), size: length}})
 		}
 		offset += int64(length)
 	}

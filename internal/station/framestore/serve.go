@@ -52,6 +52,7 @@ type request struct {
 	packing  *packing         // nil for plain frames
 	maxBytes int              // 0 if the peer sets no limit
 	live     bool             // the request is for the newest few seconds, and so is not throttled
+	unread   bool             // it checks frames for the first time since the start, and is throttled although it has no peer
 	reply    func(*readJob) wire.Message
 	expires  time.Duration
 }
@@ -181,6 +182,8 @@ func (st *Store) finish(now node.Now, r request, job *readJob) {
 		if r.series.Delay == wire.ArrivalsDelay { // One second of arrivals can be many times the size that a reply should have.
 			st.throttle.chargeUplink(now.Mono, len(job.reply))
 		}
+	} else if r.unread {
+		st.throttle.charge(now.Mono, job.work)
 	} else if len(job.items) > 0 && job.through < r.to && len(st.reads.requests) < maxRequests {
 		r.from = job.through + 1
 		st.reads.requests = append(st.reads.requests, r)
@@ -202,6 +205,6 @@ func (st *Store) noteDamage(series Series, job *readJob) {
 		}
 		e.damaged = true
 		st.writes.damagedSegment = max(st.writes.damagedSegment, e.segment)
-		st.index(series).digestTimer.reset()
+		st.index(series).noteLoss()
 	}
 }

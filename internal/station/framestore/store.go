@@ -14,8 +14,8 @@
 //
 // Repair is by anti-entropy: a station that holds frames of a group periodically sends digests of them to the
 // group's members, and a member fetches what it is missing (repair.go). That one mechanism covers a new member, an
-// emptied disk, a lost file and a flipped bit. A station that starts or joins a group is not healthy until it has compared its frames
-// with every other member (restore.go). A station that has left a group keeps sending digests until its frames
+// emptied disk, a lost file and a flipped bit. A station that starts or joins a group is not healthy until it has read its frames
+// (check.go), and compared them with every other member's (restore.go). A station that has left a group keeps sending digests until its frames
 // expire, and waits to hear that they were copied (handoff.go). A chain of digests says which frames are true (chained.go).
 //
 // Frames expire when both the seals and this station's monotonic clock say so, since either may be wrong (expiry.go).
@@ -123,6 +123,9 @@ func Open(kind Kind, folder disk.Folder, env node.Env, self city.StationID, v *v
 			st.segments = append(st.segments, describe(number, records))
 			for _, r := range records {
 				st.insert(r)
+				if r.isUnread() {
+					st.index(r.series).unread = true
+				}
 			}
 		}
 	}
@@ -192,6 +195,7 @@ func (st *Store) Receive(now node.Now, from string, m wire.Message) bool {
 
 // Advance does what is due, and returns how long the store can sleep.
 func (st *Store) Advance(now node.Now) time.Duration {
+	st.checkUnread(now)
 	if now.Mono >= st.maintenanceAt {
 		st.maintenanceAt = now.Mono + maintenanceInterval
 		st.expire(now)

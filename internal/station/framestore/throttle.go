@@ -53,5 +53,8 @@ func (p *throttle) chargeUplink(now time.Duration, bytes int) {
 
 // hasRoom reports whether a request's reply could be sent now.
 func (st *Store) hasRoom(now time.Duration, r request) bool {
-	return r.peer == "" || (r.live || now >= st.throttle.nextReplyAt) && st.env.Queued(r.peer) == 0
+	if r.peer == "" {
+		return !r.unread || now >= st.throttle.nextReplyAt
+	}
+	return (r.live || now >= st.throttle.nextReplyAt) && st.env.Queued(r.peer) == 0
 }
