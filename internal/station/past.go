@@ -140,20 +140,27 @@ func (g *group) indexPunctual(at reading.Second) bool {
 	return p.punctual.has.Has(at)
 }
 
-// indexBudget returns the group's part of the memory for indexes.
+func (s *Station) indexMemory() int { return cmp.Or(s.IndexMemory, MostIndexMemory) }
+
+// indexBudget returns the group's part of the memory for indexes: what the others leave, and at least an equal share.
 func (g *group) indexBudget() int {
-	s, others := g.station, 0
-	budget := cmp.Or(s.IndexMemory, MostIndexMemory)
+	s, others, indexes := g.station, 0, 1
 	for _, other := range s.groups {
 		if other != g && other.past != nil {
-			others += min(other.past.index.Bytes(), budget/len(s.groups))
+			others, indexes = others+other.past.index.Bytes()+other.past.held, indexes+1
 		}
 	}
-	return budget - others
+	return max(s.indexMemory()-others, s.indexMemory()/indexes)
 }
 
-// indexHasRoom reports whether the index is within its budget. Otherwise a refill waits for the disk to take some of it.
-func (g *group) indexHasRoom() bool { return g.past.index.Bytes() <= g.indexBudget()+leastMemory }
+// indexRoom returns what the group's refill leaves of its budget. That is at least half, so that a refill can always go on.
+func (g *group) indexRoom() int {
+	budget := g.indexBudget()
+	return max(budget-g.past.held, budget/2)
+}
+
+// indexHasRoom reports whether the index is within its room. Otherwise a refill waits for the disk to take some of it.
+func (g *group) indexHasRoom() bool { return g.past.index.Bytes() <= g.indexRoom()+leastMemory }
 
 // indexIsFull reports whether the index is so far over its budget that new readings must wait too. A refill stops sooner, so it
 // never causes that.
@@ -175,7 +182,7 @@ func (g *group) tendPast(now node.Now) {
 	}
 	p.dropPunctual(newest - 2*reach - reachMargin)
 
-	if err := p.index.Spill(g.indexBudget()*7/8, times.Horizon() > shortHorizon, newest); errors.Is(err, repeats.ErrDamaged) {
+	if err := p.index.Spill(g.indexRoom()*7/8, times.Horizon() > shortHorizon, newest); errors.Is(err, repeats.ErrDamaged) {
 		g.failPast(err)
 		return
 	}

@@ -98,6 +98,15 @@ func (d *dictionaries) Len() (vehicles int) {
 	return vehicles
 }
 
+// Bytes returns the memory that the dictionaries take.
+func (d *dictionaries) Bytes() (bytes int) {
+	const vehicleSize, latestSize = 8, 12
+	for _, block := range d.blocks {
+		bytes += cap(block.vehicles)*vehicleSize + cap(block.latest)*latestSize
+	}
+	return bytes
+}
+
 func (d *dictionaries) of(b Block) *dictionary {
 	if d.blocks[b] == nil {
 		d.blocks[b] = new(dictionary)

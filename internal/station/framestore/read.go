@@ -62,6 +62,7 @@ func (j *readJob) release() {
 	if !j.use.Oversized(len(j.chunk)+len(j.encoded)+len(j.reply)+chunkBytes, cap(j.chunk)+cap(j.encoded)+cap(j.reply), 64) {
 		bufferPool.Put(j.buffers)
 	}
+	j.buffers, j.frames = nil, nil
 }
 
 // run reads the items in order, until the reply or the work reaches its limit at the end of a second. It then lowers through to
@@ -163,7 +164,7 @@ func (j *readJob) take(stored []byte) {
 func (j *readJob) closeFile() {
 	if j.file != nil {
 		j.file.Close()
-		j.file = nil
+		j.file, j.segment = nil, 0
 	}
 }
 
@@ -181,18 +182,28 @@ func (st *Store) Read(series Series, from, to reading.Second) Read {
 	return Read{st, series, job}
 }
 
+// Bytes returns the stored size of the frames.
+func (r Read) Bytes() (bytes int) {
+	for _, it := range r.job.items {
+		bytes += int(it.size)
+	}
+	return bytes
+}
+
 // Run returns the intact frames, oldest first. It can run in the background.
 func (r Read) Run() [][]byte {
 	r.job.run(r.store.folder)
 	return r.job.frames
 }
 
-// Release ends the use of the frames like Finish, but reports no damage. So it can run in the background.
+// Release ends the use of the frames that Run returned. It can run in the background.
 func (r Read) Release() { r.job.release() }
 
-// Finish ends the use of the frames that Run returned, and has any that were damaged repaired. It must be called from the
-// station's logic.
+// NoteDamage has the frames repaired that Run has found damaged. It must be called from the station's logic.
+func (r Read) NoteDamage() { r.store.noteDamage(r.series, r.job) }
+
+// Finish is Release and NoteDamage.
 func (r Read) Finish() {
-	r.job.release()
-	r.store.noteDamage(r.series, r.job)
+	r.Release()
+	r.NoteDamage()
 }

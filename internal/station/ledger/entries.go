@@ -243,6 +243,11 @@ func (g *Group) NewReader(entries func(reading.Second) [][]byte) *Reader {
 	return r
 }
 
+// Bytes returns the memory that the reader's dictionaries take.
+func (r *Reader) Bytes() int {
+	return r.streams[punctual].decoder.Bytes() + r.streams[delayed].decoder.Bytes()
+}
+
 // Replay returns the second that the log has, and keeps its entries.
 func (r *Reader) Replay(at reading.Second) (*Second, error) {
 	s := r.group.Open(at)

@@ -1,0 +1,84 @@
+package station
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/gridline/gridline/internal/lab/memdisk"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/station/repeats"
+)
+
+func TestANewWriterDecodesNoMoreOfASurgeAtOnceThanItsBudgetAllows(t *testing.T) {
+	t.Parallel()
+	const memory, seconds, rate = 2 << 20, 24, 15_000
+	c := prepareCluster(t, 1, []func(*city.File){func(f *city.File) { f.LateS = 120 }})
+	c.indexMemory = memory
+	c.run(1)
+	members, taken := c.members(0), c.Millis()
+	c.Run(3 * sec)
+	var surge []reading.Reading
+	for range seconds {
+		for range rate {
+			surge = append(surge, c.newVehicle(0, taken+int64(len(surge)%1000)))
+		}
+		members[2].offer(surge[len(surge)-rate:]...)
+		c.Run(sec)
+	}
+	c.Run(2 * sec)
+	members[0].kill()
+	most := 0
+	c.Every(ms, func() {
+		for _, n := range members[1:] {
+			if p := n.findGroup(0).past; p != nil {
+				decoded := 0
+				for _, second := range p.unindexed {
+					decoded += len(slices.Concat(second.batches...))
+				}
+				most = max(most, decoded)
+			}
+		}
+	})
+	c.Run(2 * sec)
+	c.await(60*sec, "telling a repeat", func() bool {
+		got := members[2].offer(surge[0])
+		c.await(9*sec, "an ack", func() bool { return *got != nil })
+		return (*got)[0].Plain() == reading.Saved
+	})
+	if most == 0 || most > memory/2 {
+		t.Errorf("it held %d bytes of decoded readings, with %d for its index", most, memory)
+	}
+}
+
+func TestTheIndexesOfSeveralBusyGroupsShareOneBudget(t *testing.T) {
+	t.Parallel()
+	const memory = 12 << 20
+	folder, _ := repeats.Open(memdisk.New(1), nil, 1)
+	s := &Station{Config: Config{IndexMemory: memory}}
+	for range 6 {
+		s.groups = append(s.groups, &group{station: s})
+	}
+	written := s.groups[:3]
+	for _, g := range written {
+		g.past = &past{index: folder.New(nil)}
+		for at := reading.Second(1); g.past.index.Bytes() < memory*7/8/len(written); at += 100 {
+			g.past.index.Reserve(at, 10_000)
+		}
+	}
+	for _, g := range written {
+		for at := reading.Second(2); g.past.index.Bytes() < g.indexBudget(); at += 100 {
+			g.past.index.Reserve(at, 10_000)
+		}
+	}
+	total := 0
+	for _, g := range written {
+		total += min(g.past.index.Bytes(), g.indexBudget()) // Each moves the rest to the disk.
+		if g.indexBudget() < memory/len(written) {
+			t.Errorf("a group has only %d bytes", g.indexBudget())
+		}
+	}
+	if total > memory {
+		t.Errorf("together they keep %d bytes of %d", total, memory)
+	}
+}
