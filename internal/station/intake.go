@@ -111,9 +111,10 @@ func (s *Station) Writers() api.Writers {
 	return api.Writers{Cluster: s.view.Cluster.ID, BBox: c.Grid.Box.Degrees(), CellM: c.CellM, Stations: control.StationsOf(s.view)}
 }
 
-// isOutOfRoom reports whether the station sheds every reading for lack of disk space.
+// isOutOfRoom reports whether the station sheds every reading for lack of disk space. One full disk costs no reading, since the
+// other two members go on, but two would stop the group. The station hears of a second from that member, or from the leader.
 func (s *Station) isOutOfRoom() bool {
-	return s.frames != nil && (s.frames.Full() || s.toldToShed && s.frames.ShortOfRoom())
+	return s.frames != nil && (s.frames.Full() || s.frames.ShortOfRoom() && (s.toldToShed || s.frames.MemberIsShortOfRoom()))
 }
 
 // shedding returns which readings the station has no room for.

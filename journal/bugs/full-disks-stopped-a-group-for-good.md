@@ -21,6 +21,6 @@ Empty seconds are still sealed, so bins end, frames expire and logs are cut.
 
 On the same disks and surge, with a fifth in place of the quarter, they peaked at 95%. Readings were saved again, and the disks were at 14% or less, 130 s after the surge.
 
-**What it does not cover.** Without a leader nobody is told to shed. Disks that do fill, with frames that an open bin holds, still need an operator to make room.
+**What it does not cover.** [Without a leader](disks-filled-while-no-coordinator-led.md) nobody was told to shed. Disks that do fill, with frames that an open bin holds, still need an operator to make room.
 
 **Tests.** `TestStationsShedBeforeAllOfAGroupsDisksAreFullAndSaveAgainAfterwards` and `TestOneDiskThatFillsShedsNoReading` in internal/station; `TestFramesExpireWithoutSealsOnlyOnANearlyFullDiskAndNeverPastAHold` in its frame store.

@@ -38,6 +38,8 @@ type FrameDigests struct {
 	Ask       bool   `cbor:",omitempty"` // the sender may be missing frames, and wants digests in return
 	HandoffID uint64 `cbor:",omitempty"` // the sender has left the group, and wants this number back in a HandoffAck
 	Restored  bool   `cbor:",omitempty"` // the sender is a member that votes, and has copied what the other members have
+	// ShortOfRoom says that the sender's disk is about to fill.
+	ShortOfRoom bool `cbor:",omitempty"`
 
 	// The sender has synced all that it will ever make of the group's epochs up to Epoch, except for the epochs in Unfinished.
 	Epoch      uint32   `cbor:",omitempty"`

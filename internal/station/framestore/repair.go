@@ -108,6 +108,7 @@ func (st *Store) sendDigests(now node.Now) {
 // digests returns the message that describes this station's frames of a series, and says which epochs it has finished.
 func (st *Store) digests(idx *seriesIndex) *wire.FrameDigests {
 	m := &wire.FrameDigests{Series: idx.series, To: idx.newest, Restored: idx.startupRepair.member && st.GroupRestored(idx.series.Group) == nil && st.votes(idx.series.Group)}
+	m.ShortOfRoom = st.shortOfRoom
 	if st.isMember(idx.series.Group) && idx.newest > st.newest-recentSeconds {
 		m.To = st.newest - recentSeconds
 	}

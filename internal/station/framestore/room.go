@@ -1,8 +1,10 @@
 package framestore
 
 import (
+	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -23,8 +25,30 @@ func (st *Store) measureRoom() {
 	const enough = 256 << 20 // lasts for the seconds until the stations shed, at any rate that they can take
 	const plenty = 8 << 30   // lasts for the minutes until mergers have given up bins, and their frames are released
 	free, total := disk.Space(st.folder)
-	st.shortOfRoom = total > 0 && free-int64(st.writes.queuedBytes) < min(total/4, enough)
 	st.noSpareRoom = free <= min(total/2, plenty)
+	short := total > 0 && free-int64(st.writes.queuedBytes) < min(total/4, enough)
+	if short != st.shortOfRoom {
+		for _, idx := range st.indexes {
+			idx.digestTimer.reset()
+		}
+	}
+	st.shortOfRoom = short
+}
+
+// MemberIsShortOfRoom reports whether another member of one of the station's groups was ShortOfRoom by its last digests.
+func (st *Store) MemberIsShortOfRoom() bool {
+	return len(st.shortPeers) > 0 && slices.ContainsFunc(st.indexes, func(idx *seriesIndex) bool {
+		isShort := func(id city.StationID) bool { return st.shortPeers[id.Name()] }
+		return st.isMember(idx.series.Group) && slices.ContainsFunc(st.view.Groups[idx.series.Group].Members, isShort)
+	})
+}
+
+func (st *Store) notePeersRoom(peer string, short bool) {
+	if short {
+		st.shortPeers[peer] = true
+	} else {
+		delete(st.shortPeers, peer)
+	}
 }
 
 // starvation counts the time in which a nearly full disk has had no new frame.

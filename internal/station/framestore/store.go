@@ -88,8 +88,9 @@ type Store struct {
 	indexes     []*seriesIndex // in order of series
 	segments    []segment      // the segments that are no longer written to, oldest first
 	newest      reading.Second
-	shortOfRoom bool // as Store.ShortOfRoom
-	noSpareRoom bool // the opposite of Store.HasSpareRoom, at the last measurement
+	shortOfRoom bool            // as Store.ShortOfRoom
+	shortPeers  map[string]bool // the stations whose last digests said the same
+	noSpareRoom bool            // the opposite of Store.HasSpareRoom, at the last measurement
 	starvation  starvation
 	full        bool // as Store.Full
 	// Once the disk has been nearly full, the frames before this second are no longer held for history (see HeldFrom).
@@ -107,7 +108,7 @@ type Store struct {
 // Open reads the store in a folder of its own. The view is the station's, of a bootstrapped cluster.
 // What cannot be read is left out, to be repaired.
 func Open(kind Kind, folder disk.Folder, env node.Env, self city.StationID, v *view.View) (*Store, error) {
-	st := &Store{kind: kind, folder: folder, env: env, self: self, view: v, graces: oldGraces(v)}
+	st := &Store{kind: kind, folder: folder, env: env, self: self, view: v, graces: oldGraces(v), shortPeers: map[string]bool{}}
 	st.writes.unwritten = map[key][]byte{}
 	names, err := folder.List()
 	if err != nil {
@@ -182,6 +183,7 @@ func (st *Store) Receive(now node.Now, from string, m wire.Message) bool {
 	case *wire.RepairRequest:
 		st.receiveRepairRequest(now, from, m)
 	case *wire.FrameDigests:
+		st.notePeersRoom(from, m.ShortOfRoom)
 		st.receiveDigests(from, m)
 	case *wire.HandoffAck:
 		st.receiveHandoffAck(from, m)
