@@ -65,7 +65,7 @@ func (c *drainCommand) awaitDrained(ctx context.Context, apiClient *client.Clien
 		if slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool {
 			return n.Name == c.Node && n.Role == string(view.Station) && n.SilentMS > drainSilence.Milliseconds()
 		}) {
-			return fmt.Errorf("%s is silent, and has not reported that others have its frames: start it again, or if it is lost for good, undo the drain and forget it", c.Node)
+			return fmt.Errorf("%s is silent, and has not reported that others have its frames: start it again, or if its disk is lost for good, undo the drain and forget it", c.Node)
 		}
 		if waited%10 == 0 {
 			fmt.Fprintf(os.Stderr, "Waiting for %s to be drained (%d s) ...\n", c.Node, waited)

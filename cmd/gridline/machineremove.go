@@ -102,7 +102,7 @@ func abandonEarlierDisks(ctx context.Context, apiClient *client.Client, nodes []
 }
 
 func errStationIsDown(n api.NodeStatus) error {
-	return fmt.Errorf("%s is down, and may hold the last copy of some readings: start %s again, or add --lost if it is gone for good", n.Name, n.Machine)
+	return fmt.Errorf("%s is down, and may hold the last copy of some readings: start %s again, or add --lost if its disk is gone for good", n.Name, n.Machine)
 }
 
 func isLostStation(n api.NodeStatus) bool {

@@ -46,6 +46,7 @@ type group struct {
 	proposed    proposed
 	thirdCopies map[reading.Second]thirdCopy
 	past        *past // nil unless the station writes an epoch with a late_s
+	heldUp      holdUp
 	delayedQueue
 }
 

@@ -3,6 +3,7 @@ package station
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -62,8 +63,10 @@ type ownSecond struct {
 	tried reading.Second
 	// givenUp runs from the first given-up second that covered passes over through the last, or is zero.
 	givenUp view.SecondRange
-	spilled repeats.Version
-	lent    []frame.Transfer
+	// doubtEnd is the last of the seconds in doubt at which covered stops, or 0.
+	doubtEnd reading.Second
+	spilled  repeats.Version
+	lent     []frame.Transfer
 }
 
 func (g *group) newJudge(now node.Now, w *writer, inRound bool) *judge {
@@ -133,6 +136,7 @@ func (j *judge) passOverDoubt(own *ownSecond) {
 	for {
 		doubt, ok := epoch.DoubtAt(j.row().Epochs, own.covered+1)
 		if !ok || own.at >= doubt.Oldest && !doubt.GivenUp {
+			own.doubtEnd = doubt.Through
 			return
 		} else if own.at >= doubt.Oldest {
 			own.givenUp = view.SecondRange{From: cmp.Or(own.givenUp.From, own.covered+1), Through: doubt.Through}
@@ -225,6 +229,21 @@ func (j *judge) cellsFor(q *delayedBatch) func(place uint8) bool {
 	return j.arrival.HomeCellsIn(q.Block())
 }
 
+// A holdUp is the last of some seconds in doubt that a reading has had to wait for, and when that was. The heartbeats report it for
+// heldUpFor, so that the coordinators give those seconds up if an operator has allowed that.
+type holdUp struct {
+	doubtEnd reading.Second
+	at       time.Duration
+}
+
+const heldUpFor = 5 * time.Second
+
+func (j *judge) noteHeldUp(own *ownSecond) {
+	if own.doubtEnd != 0 {
+		j.heldUp = holdUp{own.doubtEnd, j.now.Mono}
+	}
+}
+
 // isOpenElsewhere reports whether a second of arrival is open at a writer of the station other than the judge's own. The index then
 // has readings of that second which may be on no other disk.
 func (j *judge) isOpenElsewhere(arrival reading.Second) bool {
@@ -277,6 +296,7 @@ func (j *judge) judge(q *delayedBatch, fresh *packed.Filler) []reading.Status {
 		case elsewhere.Plain() == reading.Saved:
 			statuses[i] = elsewhere
 		case own.covered < needed:
+			j.noteHeldUp(own)
 			if own.tried >= needed {
 				statuses[i] = reading.Unknown
 			}

@@ -51,7 +51,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		h.Station = &wire.StationLoad{Starting: true}
 		return
 	}
-	h.Epochs, h.WantsTime, h.Leap = s.epochStatus(), s.centre.Wanted(now), s.host.IgnoredLeap(now)
+	h.Epochs, h.WantsTime, h.Leap = s.epochStatus(now), s.centre.Wanted(now), s.host.IgnoredLeap(now)
 	h.OldLogs = s.old.Report()
 	h.Renewals, s.sources.renewals = s.sources.renewals, nil
 	if span := now.Mono - s.load.since; span >= minSpan || s.load.risesSteeply(now, s.router.Counts) {
@@ -73,7 +73,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 }
 
 // epochStatus returns the pair's status, with what the station knows of the epochs' frames added.
-func (s *Station) epochStatus() *epoch.Status {
+func (s *Station) epochStatus(now node.Now) *epoch.Status {
 	status := s.host.Status()
 	for i := range status.Reports {
 		r := &status.Reports[i]
@@ -86,6 +86,9 @@ func (s *Station) epochStatus() *epoch.Status {
 		for w := range s.writers {
 			if w.seat.id == r.ID && w.finished < w.reachAt+reachReported {
 				r.Reach = w.reach
+			}
+			if w.seat.id == r.ID && now.Mono < w.group.heldUp.at+heldUpFor {
+				r.HeldUp = w.group.heldUp.doubtEnd
 			}
 			if w.seat.id == r.ID && !w.seat.isOver() {
 				r.Links = slices.DeleteFunc(r.Links, func(l epoch.Link) bool { return l.Second > w.pushed() })

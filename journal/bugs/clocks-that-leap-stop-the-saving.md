@@ -1,8 +1,8 @@
 # Clocks that leap and come back stop the saving for as long as the leap
 
-**A limit,** which costs time, and the readings of that time. The tests that were expected to fail are replaced, as the last paragraph says.
+**Open.** It costs time, and the readings of that time.
 
-**It was open** if most of the centre's clocks leap too, or most stations restart together with the leader while theirs are ahead. Fixed otherwise.
+**It is open** if most of the centre's clocks leap too, or most stations restart together with the leader while theirs are ahead. Fixed otherwise.
 
 **How it showed.** In [a review of the protocol](../pair-review.md). If a group's clocks, or most stations', leap an hour ahead and come back, nothing is saved for an hour. [A step back](all-clocks-step-back.md) does the same.
 On real processes, nine stations that were 600 s ahead for 15 s saved nothing for ten minutes. An independent test also saw answers stay `incomplete` for 50 s after saving had resumed from a leap of all clocks by 25 s.
@@ -39,7 +39,6 @@ Stations that wake from a suspension go by their old time until their next grant
 A byte in each message of a pair, and the time in each subscription.
 
 **Tests.** `TestSavingGoesOnWhileAllStationsClocksLeapAndComeBack`, `TestSavingGoesOnAfterALeapThatBeganWhileNoCoordinatorLed`, `TestStationsFollowALeapThatIsTrue` and `TestTheSecondsInWhichAGroupWasSuspendedAreNotObserved` in internal/lab/sim; `TestEstimatesComeBackFromALeapWithTheNodesOwnClock` in internal/platform/clustertime.
-`TestSavingGoesOnAfterAllStationsHaveStartedWithClocksThatAreAhead` in internal/lab/sim is for restarts. In internal/coordinator/epochs, `TestSavingGoesOnAfterAllClocksHaveLeaptAndComeBack` is expected to fail.
-So is `TestSavingGoesOnAfterStationsWithClocksAheadHaveRestartedWithTheLeader` in internal/lab/sim.
+`TestSavingGoesOnAfterAllStationsHaveStartedWithClocksThatAreAhead` in internal/lab/sim is for restarts. `TestSavingGoesOnAfterAllClocksHaveLeaptAndComeBack` there is expected to fail.
 
-**How it ended.** `TestSavingGoesOnOnceTheTimeHasCaughtUpWithALeapOfAllClocks` and `TestStationsThatRestartWithTheLeaderAndClocksAheadSaveOnceTheTimeHasCaughtUp` hold that it ends by itself.
+**How it ends.** `TestSavingGoesOnOnceTheTimeHasCaughtUpWithALeapOfAllClocks` and `TestStationsThatRestartWithTheLeaderAndClocksAheadSaveOnceTheTimeHasCaughtUp` hold that it ends by itself.

@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -26,7 +27,7 @@ func (g *group) noteLost(e *epoch.Epoch, wait epoch.Wait) {
 }
 
 // narrowDoubt records, for each fenced epoch, how old the readings in its doubtful seconds can be, so that older seconds' answers
-// can be complete. It takes a forgotten station's disk as abandoned, and gives up the epochs that can then never be closed.
+// can be complete. It takes a forgotten station's disk as abandoned, and gives up such an epoch once a reading waits for it.
 func (g *group) narrowDoubt() {
 	// The delayed readings of an epoch of 0.9.0 count as if they had arrived in later epochs, so its doubt cannot be narrowed.
 	afterUpgrade := g.row.Inherited != nil || slices.ContainsFunc(g.row.Epochs, func(e epoch.Epoch) bool { return e.Version == 0 && e.Members != nil })
@@ -44,7 +45,10 @@ func (g *group) narrowDoubt() {
 			}
 		}
 	}
-	if epoch.GiveUp(g.row.Epochs, reading.SecondOf(g.millis(g.now))) {
+	holdsUp := func(last reading.Second) bool { // Before the second version, a writer may not say so.
+		return g.View.Cluster.Version < version.Second || slices.ContainsFunc(g.replies, func(r epoch.Reply) bool { return r.HeldUp == last })
+	}
+	if epoch.GiveUp(g.row.Epochs, reading.SecondOf(g.millis(g.now)), holdsUp) {
 		g.Log.Warn("giving up the seconds that are in doubt", "group", g.id)
 		g.changed = true
 	}
@@ -58,7 +62,7 @@ func (m *Manager) AbandonDisks(now node.Now, b *state.Batch, name string) *contr
 	}
 	s := m.heard(now, id)
 	if s == nil {
-		return control.ErrConflict.WithDetail("%s is down: forget it if it is gone for good", name)
+		return control.ErrConflict.WithDetail("%s is down: start it, or forget it only if its disk is lost for good", name)
 	}
 	for _, group := range slices.Sorted(maps.Keys(m.View.Groups)) {
 		g := m.openGroup(now, b, group)

@@ -84,7 +84,8 @@ func isNews(e *epoch.Epoch, r, earlier *epoch.Report) bool {
 	if r.Evidence != nil {
 		return earlier == nil || earlier.Evidence == nil || *earlier.Evidence != *r.Evidence
 	}
-	return earlier != nil && (r.Reach > earlier.Reach && r.Reach > e.ReachAt(r.Mark) || e.First == 0 && r.First != earlier.First || e.End == 0 && r.End != earlier.End)
+	return earlier != nil && (r.Reach > earlier.Reach && r.Reach > e.ReachAt(r.Mark) || r.HeldUp != earlier.HeldUp && r.HeldUp != 0 ||
+		e.First == 0 && r.First != earlier.First || e.End == 0 && r.End != earlier.End)
 }
 
 func (s *station) report(id epoch.ID) *epoch.Report {

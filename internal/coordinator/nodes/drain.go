@@ -115,7 +115,7 @@ func (r *Registry) Forget(now node.Now, b *state.Batch, name string) *control.Fa
 		return control.ErrConflict.WithDetail("%s still has work: drain it first", name)
 	case m.Draining && !r.Drained(now, m):
 		return control.ErrConflict.WithDetail("%s has not reported that others have its frames, and may hold the last copy: start it again, and wait until it is drained. "+
-			"If it is lost for good, undo the drain, and then forget it", name)
+			"If its disk is lost for good, undo the drain, and then forget it", name)
 	}
 	state.Drop(&b.Nodes, name)
 	return nil

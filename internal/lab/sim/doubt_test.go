@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/history/archive"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
@@ -51,25 +52,32 @@ func (c *cluster) checkUnmarkedRows() {
 	for r := range c.takenAgain {
 		room[shown{r.Second(), r.Position, r.Speed}]++
 	}
+	c.readArchive(func(cell *past.Cell, hour reading.Second) {
+		corner := c.view.City.Grid.Bounds(cell.Cell).Min
+		for _, r := range cell.Rows {
+			row := shown{r.Second(hour), grid.Point{X: corner.X + int32(r.X), Y: corner.Y + int32(r.Y)}, r.Speed}
+			switch left, taken := room[row]; {
+			case cell.MayRepeat:
+				c.tally["archived rows that may repeat"]++
+			case taken && left == 0:
+				c.violation("a reading of second %.0f is in two unmarked rows", atSecond(row.second))
+			case taken:
+				room[row]--
+			}
+		}
+	})
+}
+
+// readArchive visits every cell of the archive's files.
+func (c *cluster) readArchive(visit func(cell *past.Cell, hour reading.Second)) {
 	a := archive.Archive{Store: c.files, Cluster: c.view.Cluster.ID, City: c.view.City, Log: slog.New(slog.DiscardHandler)}
 	l, err := a.List(context.Background())
 	must(err)
 	for _, home := range a.City.Stations {
 		for hour := past.HourOf(c.view.Cluster.First); hour <= c.Second(); hour += past.Hour {
 			_, err := l.Read(context.Background(), archive.Want{Extent: past.Extent{Home: home.ID, From: hour, To: hour + past.Hour}}, func(b *past.Block) {
-				for _, cell := range b.Cells {
-					corner := a.City.Grid.Bounds(cell.Cell).Min
-					for _, r := range cell.Rows {
-						row := shown{r.Second(hour), grid.Point{X: corner.X + int32(r.X), Y: corner.Y + int32(r.Y)}, r.Speed}
-						switch left, taken := room[row]; {
-						case cell.MayRepeat:
-							c.tally["archived rows that may repeat"]++
-						case taken && left == 0:
-							c.violation("a reading of second %.0f is in two unmarked rows", atSecond(row.second))
-						case taken:
-							room[row]--
-						}
-					}
+				for i := range b.Cells {
+					visit(&b.Cells[i], hour)
 				}
 			})
 			must(err)
@@ -229,6 +237,90 @@ func TestLateReadingsAreTakenOnceLostMachinesAreGivenUp(t *testing.T) {
 			}
 		}
 	}, []string{"readings taken after a give-up", "archived rows that may repeat", "coordinator: giving up the seconds that are in doubt", "coordinator: moved a shard"})
+}
+
+// loseALastCopy loses a pair that has just saved a reading, and forgets both stations. No other station has the reading.
+// With delivered, the pair lasts long enough for the mergers to get its frame.
+func (c *cluster) loseALastCopy(delivered bool) (r reading.Reading, survivor *machine, comeBack func()) {
+	c.changeCity(func(f *city.File) { f.RetentionS, f.GraceMS, f.CommitMS, f.HistoryBinS = 3600, 500, 250, int(binS) })
+	for len(c.all(view.Station)) < 6 {
+		c.start(c.add(view.Station))
+	}
+	c.useLate(170)
+	c.settle()
+	c.Run(6 * s)
+	members := c.firstMembers()
+	pair := members[:2]
+	c.Run(s - c.Elapsed()%s)
+	rejoin := c.cut(append(c.all(view.Coordinator), members[2])...)
+	r = c.freshReading()
+	if status := c.statusAt(pair[0], r); status != reading.Saved {
+		c.violation("the reading is %v", status)
+	}
+	if delivered {
+		c.Run(2 * s)
+	}
+	comeBack = c.powerOff(pair...)
+	rejoin()
+	c.Run(40 * s)
+	for _, m := range pair {
+		c.call(control.Request{Forget: &m.Name}, func(*control.Reply) {})
+	}
+	c.Run(10 * s)
+	return r, members[2], comeBack
+}
+
+// sendUntilSaved offers a reading again and again, as a sender does that never got its status.
+func (c *cluster) sendUntilSaved(r reading.Reading, at *machine) {
+	saved := false
+	for try := 0; !saved && try < 5; try++ {
+		at.Do(func(now node.Now) {
+			at.station.Offer(now, []reading.Reading{r}, func(statuses []reading.Status) { saved = statuses[0].Plain() == reading.Saved })
+		})
+		c.Run(replyTimeout)
+	}
+	if !saved {
+		c.violation("a resend is not taken")
+	}
+}
+
+func TestDisksThatWereGivenUpAreTakenBackIfNoReadingWasSentAgain(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, 4, func(c *cluster) {
+		r, _, comeBack := c.loseALastCopy(false)
+		comeBack()
+		c.Run(40 * s)
+		c.demandCounted(r)
+	}, nil)
+}
+
+func TestDisksThatWereGivenUpAreTakenBackAfterAResend(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "found-disks-are-not-taken-back-after-a-resend")
+	checkSeeds(t, 1, func(c *cluster) {
+		r, survivor, comeBack := c.loseALastCopy(false)
+		c.sendUntilSaved(r, survivor)
+		comeBack()
+		c.Run(40 * s)
+		c.demandCounted(r)
+	}, nil)
+}
+
+func TestAReadingThatIsTakenAgainIsArchivedOnce(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-reading-that-is-taken-again-is-archived-twice")
+	checkSeeds(t, 1, func(c *cluster) {
+		c.city.ArchiveDays = 1
+		c.useStore()
+		r, survivor, _ := c.loseALastCopy(true)
+		c.sendUntilSaved(r, survivor)
+		c.Run(time.Minute)
+		rows := 0
+		c.readArchive(func(cell *past.Cell, _ reading.Second) { rows += len(cell.Rows) })
+		if rows != 1 {
+			c.violation("the archive has the only reading %d times", rows)
+		}
+	}, nil)
 }
 
 func TestDoubtReachesBackOnlyAsFarAsReadingsAreLate(t *testing.T) {

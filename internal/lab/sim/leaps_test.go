@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -320,5 +321,39 @@ func TestStationsThatArePutRightSoonAfterAStepBackSaveOnceTheCentreIs(t *testing
 		c.Run(2 * time.Minute)
 		setClocks(c.machines, 0)
 		c.awaitSaving(30 * s)
+	}, nil)
+}
+
+// leapAndReturn has all clocks be half an hour ahead for 40 s.
+func (c *cluster) leapAndReturn() {
+	c.changeCity(keepAnHour)
+	c.settle()
+	c.observeOnlyViews()
+	setClocks(c.machines, 30*time.Minute)
+	c.Run(40 * s)
+	setClocks(c.machines, 0)
+	c.Run(time.Minute)
+}
+
+func TestSavingGoesOnAfterAllClocksHaveLeaptAndComeBack(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "clocks-that-leap-stop-the-saving")
+	checkSeeds(t, 1, func(c *cluster) {
+		c.leapAndReturn()
+		c.awaitSaving(30 * s)
+	}, nil)
+}
+
+func TestSecondsThatALeapOfAllClocksHasSkippedAreNotEmpty(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "seconds-that-a-leap-skipped-are-empty")
+	checkSeeds(t, 1, func(c *cluster) {
+		c.leapAndReturn()
+		r := c.freshReading()
+		status := c.statusOf(r)
+		c.Run(5 * s)
+		if a := c.answerAbout(r.Second(), r.Second()+1, 15*s); a.Status == api.Empty {
+			c.violation("a reading is %v, and its second is empty", status)
+		}
 	}, nil)
 }

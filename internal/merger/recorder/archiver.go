@@ -357,7 +357,7 @@ func (a *Archiver) Problem() string {
 	case !a.isLate(oldest):
 		return ""
 	case len(oldest.unheard) > 0:
-		return fmt.Sprintf("The archive waits for readings that %s may have. Start that station, or forget it.", oldest.unheard[0].Name())
+		return fmt.Sprintf("The archive waits for readings that %s may have. Start that station, or forget it if its disk is lost for good.", oldest.unheard[0].Name())
 	case oldest.mayCome:
 		return fmt.Sprintf("The archive waits for seconds of %s that are not settled yet.", oldest.Home.Name())
 	default:

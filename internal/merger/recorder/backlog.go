@@ -124,7 +124,7 @@ func (r *Recorder) causeToWait(read source.Result) string {
 	case read.Complete() || r.View.Cluster.Archives(read.From) && r.newest <= r.Delivered()+pending.LiveSeconds:
 		return ""
 	case len(read.Unheard) > 0:
-		return fmt.Sprintf("History waits for readings that %s may have. Start that station, or forget it.", read.Unheard[0].Name())
+		return fmt.Sprintf("History waits for readings that %s may have. Start that station, or forget it if its disk is lost for good.", read.Unheard[0].Name())
 	case read.MayCome:
 		return fmt.Sprintf("History waits for seconds of %s that are not settled yet.", read.Home.Name())
 	}

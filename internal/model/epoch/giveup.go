@@ -38,9 +38,10 @@ func (e *Epoch) NeedsWordOn(seat int) bool {
 	return !e.isAbandoned(seat) && (seat >= len(e.Witnesses) || !e.Witnesses[seat].Heard)
 }
 
-// GiveUp sets GivenUp on each of a group's epochs that allows it, and says whether a row changed. It spares an epoch
-// whose readings are all too late to be resent by now, since a disk that is found can still settle it.
-func GiveUp(epochs []Epoch, now reading.Second) (changed bool) {
+// GiveUp sets GivenUp on each of a group's epochs that allows it, and says whether a row changed. A disk that is found can
+// settle any other epoch. So it spares one whose readings are all too late to be resent by now, and one whose last second holds up no
+// reading.
+func GiveUp(epochs []Epoch, now reading.Second, holdsUp func(last reading.Second) bool) (changed bool) {
 	for i := range epochs {
 		e := &epochs[i]
 		last := e.End - 1
@@ -55,7 +56,7 @@ func GiveUp(epochs []Epoch, now reading.Second) (changed bool) {
 			}
 			return !o.mayBeGivenUp()
 		}
-		if !e.GivenUp && e.mayBeGivenUp() && last+e.LateS > now && !slices.ContainsFunc(epochs, mayUseLast) {
+		if !e.GivenUp && e.mayBeGivenUp() && last+e.LateS > now && holdsUp(last) && !slices.ContainsFunc(epochs, mayUseLast) {
 			for j := range epochs {
 				if o := &epochs[j]; !o.Closed && o.End == e.End {
 					o.GivenUp, o.Copy, changed = true, nil, true

@@ -15,6 +15,8 @@ func lostEpochs() []Epoch {
 	}, {ID: ID{Number: 3}, First: 120}}
 }
 
+func always(reading.Second) bool { return true }
+
 func TestAnEpochIsGivenUpOnlyIfNoAnswerCanHaveItsLastSecond(t *testing.T) {
 	beside := func(pending Epoch) func([]Epoch) []Epoch {
 		pending.Number, pending.End = 2, 120
@@ -37,7 +39,7 @@ func TestAnEpochIsGivenUpOnlyIfNoAnswerCanHaveItsLastSecond(t *testing.T) {
 		"beside one that may be resumed":      {beside(Epoch{Fenced: true, Members: make([]Process, 3)}), false},
 		"beside one with other shards":        {beside(Epoch{Closed: true, Shards: []city.ShardID{7}}), false},
 	} {
-		if all := c.change(lostEpochs()); GiveUp(all, 200) != c.want || all[0].GivenUp != c.want {
+		if all := c.change(lostEpochs()); GiveUp(all, 200, always) != c.want || all[0].GivenUp != c.want {
 			t.Errorf("%s: given up is %v", name, all[0].GivenUp)
 		}
 	}
@@ -46,7 +48,7 @@ func TestAnEpochIsGivenUpOnlyIfNoAnswerCanHaveItsLastSecond(t *testing.T) {
 func TestOnlySecondsThatNoStationHasAreGivenUp(t *testing.T) {
 	all := lostEpochs()
 	all[0].Oldest = 5
-	GiveUp(all, 200)
+	GiveUp(all, 200, always)
 	for second, want := range map[reading.Second]Doubt{100: {}, 102: {119, 5, false}, 103: {119, 5, true}, 119: {119, 5, true}, 120: {}} {
 		if got, _ := DoubtAt(all, second); got != want {
 			t.Errorf("second %d: got %+v, want %+v", second, got, want)

@@ -58,6 +58,8 @@ type Report struct {
 	Mark   reading.Second `cbor:",omitempty"` // of a writer, as far as its pair has synced it
 	Links  []Link         `cbor:",omitempty"` // at the last two multiples of RecordPeriod, and at the epoch's last second
 	Reach  reading.Second `cbor:",omitempty"` // of a writer: the greatest age that it has lately wanted to log, if that is over FreeAge
+	// HeldUp is, for a writer, the last of some seconds in doubt for lack of which it has lately left a delayed reading unknown.
+	HeldUp reading.Second `cbor:",omitempty"`
 
 	Evidence *Evidence `cbor:",omitempty"` // once the process has seen that the epoch is fenced
 }
