@@ -81,3 +81,32 @@ func TestAMapOrAQueryThatANodeCouldNotHoldIsRefusedAndTheRunningOneStays(t *test
 		}
 	}
 }
+
+func TestAnEditIsRefusedWhileTheMergersHaveNoRoomBesideTheMapsBeforeIt(t *testing.T) {
+	for name, c := range map[string]struct{ mapBytes, windowBytes int }{"large maps": {20e6, 1e3}, "heavy traffic": {1e3, 20e6}} {
+		w := bootstrappedCluster(t, 6)
+		w.mergerRoom = &wire.MergerRoom{Memory: 100e6}
+		w.Run(5 * time.Second)
+		edit := func(n int) control.Request {
+			r := putTown("", fmt.Sprint(n), 10)
+			r.PutNetwork.Version.MatcherBytes = c.mapBytes
+			return r
+		}
+		w.expect(nil, edit(0))
+		q := testQuery("roads")
+		q.Network, q.Window, q.Refresh, q.NoHistory = "town", 30, 1, true
+		w.put(q)
+		used, key := c.mapBytes+c.windowBytes, w.query("roads").Key
+		w.mergerRoom = &wire.MergerRoom{Memory: 100e6, MemoryUsed: used, Counted: key, OnNetworks: map[uint64]wire.NetworkRoom{key: {Used: used, Window: c.windowBytes}}}
+		for n := 1; n <= 2; n++ {
+			w.Run(2 * time.Second)
+			w.expect(nil, edit(n))
+		}
+		w.Run(2 * time.Second)
+		if refusal := w.expect(control.ErrOverLimit, edit(3)).Failure; !strings.Contains(fmt.Sprint(refusal), "mergers are short of memory") {
+			t.Errorf("%s: a fourth map gives %v", name, refusal)
+		}
+		w.Run(time.Minute)
+		w.expect(nil, edit(3))
+	}
+}

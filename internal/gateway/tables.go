@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/table"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/roads"
@@ -239,7 +240,7 @@ func (g *Gateway) tendMaps(now node.Now) {
 		g.dropOldTables(r)
 		var versions []string
 		kept := max(r.oldest, reading.SecondOf(g.clock.Millis(now))-r.delay-r.step()*reading.Second(r.capacity))
-		for _, v := range g.view.Networks[r.Network].From(&r.Query.Query, kept-reading.Second(r.Window)) {
+		for _, v := range g.view.Networks[r.Network].InUse(&r.Query.Query, kept-reading.Second(r.Window), view.Never, 0) {
 			versions = append(versions, v.Version)
 		}
 		for _, c := range r.tables.byEnd {

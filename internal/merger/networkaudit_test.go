@@ -100,6 +100,23 @@ func lattice(shift float64) (features []api.Street) {
 
 // put adds a version of the network. It has further streets far from the city, whose ids lie between the others'.
 func (a *tableAudit) put(near []api.Street, far int) view.NetworkVersion {
+	v := a.addVersion(near, far)
+	a.announce()
+	return v
+}
+
+// putLate is put for mergers that hear of the version only after some seconds, which it lets pass.
+func (a *tableAudit) putLate(near []api.Street, seconds float64) {
+	a.addVersion(near, 0)
+	a.w.run(seconds)
+	a.announce()
+}
+
+func (a *tableAudit) announce() {
+	a.w.change(&view.Update{Records: view.Changes[string, []byte]{Put: map[string][]byte{view.NetworkPrefix + "roads": a.network.Encode()}}})
+}
+
+func (a *tableAudit) addVersion(near []api.Street, far int) view.NetworkVersion {
 	w, all := a.w, slices.Clone(near)
 	for i := range far {
 		line := streets.Line{{1 + 0.001*float64(i%50), 1 + 0.001*float64(i/50)}, {1.0005 + 0.001*float64(i%50), 1 + 0.001*float64(i/50)}}
@@ -120,7 +137,6 @@ func (a *tableAudit) put(near []api.Street, far int) view.NetworkVersion {
 	}
 	v := view.NetworkVersion{Version: m.Version(), Segments: m.Segments(), MatcherBytes: 200 * m.Segments(), CreatedMS: origin.Millis() + w.now.Milliseconds(), Since: w.second() + 3}
 	a.versions[v.Version], a.network.Versions = c, append(a.network.Versions, v)
-	w.change(&view.Update{Records: view.Changes[string, []byte]{Put: map[string][]byte{view.NetworkPrefix + "roads": a.network.Encode()}}})
 	return v
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
@@ -63,6 +64,9 @@ func (c *Catalog) PutNetwork(now node.Now, b *state.Batch, put *control.NetworkP
 	v.CreatedMS = millis
 	for _, q := range b.Queries.OnNetworks() { // No query that exists may seem to be newer than this version.
 		v.CreatedMS = max(v.CreatedMS, q.FirstCreated()+1)
+	}
+	if known { // Gateways tell the later of two versions by this.
+		v.CreatedMS = max(v.CreatedMS, n.Newest().CreatedMS+1)
 	}
 	v.Since = reading.SecondOf(v.CreatedMS) + leastNotice + reading.Second(v.Segments/segmentsPerSecond)
 	if known {
@@ -137,7 +141,7 @@ func (c *Catalog) admitOnNetwork(b *state.Batch, q *view.Query, created int64) (
 	if others := b.Queries.OnNetworks(); q.Changed == nil && len(others) >= maxNetworkQueries {
 		return 0, control.ErrOverLimit.WithDetail("the cluster has %d queries on networks already%s", maxNetworkQueries, withDeleted(b))
 	}
-	q.Memory = n.Newest().MergerBytes(&q.Spec)
+	q.Memory = n.Newest().MatcherBytes + n.Newest().WindowBytes(&q.Spec)
 	return max(created, n.Newest().CreatedMS), nil
 }
 
@@ -150,7 +154,7 @@ func (k *roomKeeper) tableBytes(now node.Now, networks map[string]view.Network, 
 			continue
 		}
 		table, kept := 0, reading.SecondOf(k.Clock.Millis(now))-limits.GatewayRetentionSeconds
-		for _, v := range networks[q.Network].From(q, kept-reading.Second(q.Window)-q.Delay) {
+		for _, v := range networks[q.Network].InUse(q, kept-reading.Second(q.Window)-q.Delay, view.Never, 0) {
 			table, mapBytes[v.Version] = max(table, v.TableBytes(&q.Spec)), v.MapBytes
 		}
 		bytes += table * q.WindowsKept(limits.GatewayRetentionSeconds, k.City.Schedule)
@@ -172,12 +176,47 @@ func (k *roomKeeper) refusalOfVersion(now node.Now, b *state.Batch, networks map
 		return control.ErrOverLimit.WithDetail("the gateways are short of memory: with this map the networks' answers need %.0f MB, and %.0f MB are left. "+
 			"A smaller map, or a longer refresh_s in its queries, needs less", float64(needed)/megabyte, float64(max(0, free))/megabyte)
 	}
-	beside := view.Query{Spec: view.Spec{Network: n.Name}}
-	for _, q := range users {
-		beside.Memory += n.Newest().MergerBytes(&q.Spec)
-	}
-	if refusal := k.refusalByMergers(now, &beside); refusal != nil {
-		return refusal.WithDetail("the new map must fill beside the running one, as one more query, and %s", refusal.Detail)
+	beside, queries := view.Query{Spec: view.Spec{Network: n.Name}}, b.Queries.OnNetworks()
+	refusal := k.refusalByMergers(now, &beside, func(room *wire.MergerRoom) *control.Failure {
+		beside.Memory = k.growth(now, networks, queries, room)
+		return k.refusalBy(now, room, &beside)
+	})
+	if refusal != nil {
+		return refusal.WithDetail("the new map must fill beside the earlier ones, as one more query, and %s. "+
+			"An earlier map gives back its room when its last window has ended, and its last bin has had its late readings", refusal.Detail)
 	}
 	return nil
+}
+
+// growth returns by how much some queries will outgrow what a merger reports, once it has loaded all their maps and filled a window
+// for each. So it does not matter which versions the merger had heard of when it reported.
+func (k *roomKeeper) growth(now node.Now, networks map[string]view.Network, queries []*view.Query, room *wire.MergerRoom) (bytes int) {
+	const workTime = 15 // seconds, in which a window is answered and a bin is written
+	second, length := reading.SecondOf(k.Clock.Millis(now))-workTime, reading.Second(k.City.HistoryBinS)
+	loaded := map[string]bool{}
+	for _, q := range queries {
+		if view.IsDeletedRow(q.ID) {
+			continue
+		}
+		firstBin := view.Never
+		if q.KeepsHistory() {
+			firstBin = k.City.Schedule.OldestBinTaken(second/length*length, length)
+		}
+		measured, isMeasured := room.OnNetworks[q.Key]
+		bytes += measured.Window - measured.Used
+		windows := 0
+		for i, u := range networks[q.Network].InUse(q, second-reading.Second(q.Window)-q.Delay, firstBin, length) {
+			if !loaded[u.Version] && (i > 0 || isMeasured) { // A query that is not measured was admitted with its first map.
+				bytes += u.MatcherBytes
+			}
+			loaded[u.Version] = true
+			if u.Windows {
+				windows++
+			}
+			if u.Windows && windows > 1 {
+				bytes += max(measured.Window, u.WindowBytes(&q.Spec))
+			}
+		}
+	}
+	return max(bytes, 0)
 }

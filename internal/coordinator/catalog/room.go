@@ -107,7 +107,7 @@ func (k *roomKeeper) uncounted(now node.Now, key uint64) int {
 func (k *roomKeeper) refusal(now node.Now, b *state.Batch, q *view.Query) *control.Failure {
 	refusal := k.refusalBySize(now, b, q)
 	if refusal == nil {
-		refusal = k.refusalByMergers(now, q)
+		refusal = k.refusalByMergers(now, q, func(room *wire.MergerRoom) *control.Failure { return k.refusalBy(now, room, q) })
 	}
 	if refusal != nil {
 		refusal.Detail += withDeleted(b)
@@ -115,13 +115,17 @@ func (k *roomKeeper) refusal(now node.Now, b *state.Batch, q *view.Query) *contr
 	return refusal
 }
 
-func (k *roomKeeper) refusalByMergers(now node.Now, q *view.Query) *control.Failure {
+// A roomTest returns why one merger has no room for something, or nil.
+type roomTest func(*wire.MergerRoom) *control.Failure
+
+// refusalByMergers applies a test to the mergers that a query reaches.
+func (k *roomKeeper) refusalByMergers(now node.Now, q *view.Query, test roomTest) *control.Failure {
 	var newest int64
 	for id := range k.View.Layouts {
 		newest = max(newest, id)
 	}
 	for _, t := range k.territoriesOf(q, newest) {
-		if refusal := k.refusalByPair(now, t, q); refusal != nil {
+		if refusal := k.refusalByPair(now, t, test); refusal != nil {
 			return refusal
 		}
 	}
@@ -131,7 +135,7 @@ func (k *roomKeeper) refusalByMergers(now node.Now, q *view.Query) *control.Fail
 // refusalByPair returns why a territory's mergers have no room for a query, or nil. Both must hold the query, so it goes by the
 // total memory of the smaller, even while that one is away. For the memory in use and the CPU, it is enough that one live merger
 // has room, so that a slow merger stops nobody.
-func (k *roomKeeper) refusalByPair(now node.Now, t *view.Territory, q *view.Query) (refusal *control.Failure) {
+func (k *roomKeeper) refusalByPair(now node.Now, t *view.Territory, test roomTest) (refusal *control.Failure) {
 	var reports []wire.MergerRoom
 	memory := math.MaxInt
 	for _, name := range t.Mergers {
@@ -144,7 +148,7 @@ func (k *roomKeeper) refusalByPair(now node.Now, t *view.Territory, q *view.Quer
 	}
 	for _, room := range reports {
 		room.Memory = memory
-		refusal = k.refusalBy(now, &room, q)
+		refusal = test(&room)
 		if refusal == nil {
 			break
 		}

@@ -28,6 +28,22 @@ func (a *Account) Weighed(held, whenFull int) {
 	}
 }
 
+// NeedIndexes replaces the bytes that the query needs whatever the traffic, and reports whether a query that is served has room for more
+// of them. After false it must not build them, and must be evicted.
+func (a *Account) NeedIndexes(bytes int) bool {
+	more := bytes - a.indexes
+	a.indexes, a.needed = bytes, a.needed+more
+	return more <= 0 || a.service == answer.Suspended || a.Reserve(bytes)
+}
+
+// Booked returns the query's part of what Scheduler.Room says is used.
+func (a *Account) Booked() int {
+	if !a.booked.served {
+		return a.booked.fixed
+	}
+	return a.booked.fixed + a.booked.bytes
+}
+
 // Held returns the bytes that the query holds now, not counting its fixed bytes.
 func (m *memory) Held() int { return m.held }
 

@@ -294,7 +294,7 @@ func (l *ledger) tried(bin, now reading.Second, mayCome bool) *attempt {
 
 // cannotRemake reports whether there is no room for a remake, or the store has lost a map that it needs.
 func (t *Territory) cannotRemake(q *query) bool {
-	return q.suspended() || slices.ContainsFunc(t.versionsOf(q), func(v view.NetworkVersion) bool { return errors.Is(t.Maps.failure(v.Version), fs.ErrNotExist) })
+	return q.suspended() || slices.ContainsFunc(t.versionsOf(q), func(v view.MapUse) bool { return errors.Is(t.Maps.failure(v.Version), fs.ErrNotExist) })
 }
 
 // addWritten lowers the territory's reported progress in history to the first bin that a network query may still lack. The stations

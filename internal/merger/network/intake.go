@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -108,7 +109,7 @@ func (s *shard) reads(yield func(*read) bool) {
 	yield(&read{from: s.opened, to: lastSecond, kinds: allKinds, series: s.series})
 }
 
-const lastSecond = reading.Second(1) << 40
+const lastSecond = view.Never
 
 // enqueue adds a read to a queue. If it adjoins a like read in the queue, the two become one.
 func enqueue(queue []*read, r *read) []*read {

@@ -150,7 +150,7 @@ func (t *Territory) startCount(now node.Now, queue *[]*arrival) bool {
 	for _, a := range arrivals {
 		for _, s := range a.read.series {
 			if counters[s] == nil && !s.ended {
-				all, counters[s] = append(all, s), s.counter(t.binLength())
+				all, counters[s] = append(all, s), s.counter()
 			}
 		}
 	}

@@ -16,8 +16,10 @@ import (
 const (
 	loadTimeout = 2 * time.Minute
 	reloadAfter = 2 * time.Second
-	// A map that nobody has asked for is kept this long, since a query that is changed or a new layout soon will.
+	// A map that nobody has asked for is kept this long, since the territory that replaces a stopped one soon will.
 	keepUnused = 10 * time.Second
+	// One that no query is charged for any more is kept only until the merger's other territories have had their turn to ask.
+	keepReleased = time.Second
 )
 
 // Maps are the versions of networks that a merger has loaded, for all its territories.
@@ -32,9 +34,9 @@ type Maps struct {
 
 // A version is one version of a network, loaded or being loaded.
 type version struct {
-	atlas            *tally.Atlas
-	err              error
-	askedAt, triedAt time.Duration
+	atlas           *tally.Atlas
+	err             error
+	keptTo, triedAt time.Duration
 }
 
 // Atlas returns a version, or nil until it is loaded. A version is kept only while it is asked for.
@@ -47,7 +49,7 @@ func (m *Maps) Atlas(now node.Now, c *city.City, name string) *tally.Atlas {
 		v = new(version)
 		m.versions[name] = v
 	}
-	v.askedAt = now.Mono
+	v.keptTo = now.Mono + keepUnused
 	if v.atlas != nil || m.loading || v.err != nil && now.Mono < v.triedAt+reloadAfter {
 		return v.atlas
 	}
@@ -84,9 +86,16 @@ func (m *Maps) failure(name string) error {
 	return nil
 }
 
+// release notes that a territory no longer needs a version.
+func (m *Maps) release(now node.Now, name string) {
+	if v := m.versions[name]; v != nil {
+		v.keptTo = now.Mono + keepReleased
+	}
+}
+
 // Forget drops the versions that are no longer asked for.
 func (m *Maps) Forget(now node.Now) {
-	maps.DeleteFunc(m.versions, func(_ string, v *version) bool { return now.Mono > v.askedAt+keepUnused })
+	maps.DeleteFunc(m.versions, func(_ string, v *version) bool { return now.Mono > v.keptTo })
 }
 
 // Problem says why a version that is needed cannot be loaded, or is empty.

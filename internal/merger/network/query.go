@@ -29,6 +29,7 @@ type query struct {
 	remake  *remake
 
 	chargedFrom reading.Second
+	windowBytes int // the most that one series takes
 }
 
 func (q *query) start() reading.Second { return q.end - reading.Second(q.Window) }
@@ -115,6 +116,7 @@ func (q *query) settle(newest reading.Second) bool {
 		now, full := s.weigh()
 		held, whenFull = held+now, max(whenFull, full)
 	}
+	q.windowBytes = whenFull
 	q.account.Weighed(held, whenFull)
 	return q.account.Reserve(0)
 }

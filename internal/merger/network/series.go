@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/table"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/roads/tally"
 )
 
@@ -19,6 +20,9 @@ type series struct {
 	settled reading.Second // few more readings are expected of earlier seconds
 	beganAt int64          // in milliseconds of cluster time
 	ended   bool
+
+	uses      []view.MapUse // of its version, in order. It keeps only the readings of these windows and bins.
+	binLength reading.Second
 
 	classes            []*class       // in order
 	sortedTo, binnedTo reading.Second // the query's next window and bin, by which the classes were made
@@ -43,11 +47,36 @@ type windowSum struct {
 
 func (s *series) pieces() int { return table.Pieces(s.region.Segments) }
 
+// serves reports whether the window or bin that starts at some second has the series' version.
+func (s *series) serves(start reading.Second) bool { return s.servesAny(start, start) }
+
+// servesAny is serves for the starts from first through last.
+func (s *series) servesAny(first, last reading.Second) bool {
+	return slices.ContainsFunc(s.uses, func(u view.MapUse) bool { return u.From <= last && first < u.Until })
+}
+
+// narrow gives the series the uses that its version has now. It reports false if there are none, or if they need readings that it has
+// dropped, as when the merger hears late that the version was put back.
+func (s *series) narrow(uses []view.MapUse, newest reading.Second) bool {
+	lacks := func(u view.MapUse) bool {
+		return u.From <= newest && !slices.ContainsFunc(s.uses, func(had view.MapUse) bool { return had.From <= u.From && u.Until <= had.Until })
+	}
+	if len(uses) == 0 || slices.ContainsFunc(uses, lacks) {
+		return false
+	}
+	if !slices.Equal(uses, s.uses) {
+		s.uses = uses
+		s.sortClasses()
+	}
+	return true
+}
+
 // counter returns a Counter that sorts readings by the first window that counts them, and by their bins. Any goroutine may use it.
-func (s *series) counter(binLength reading.Second) *tally.Counter {
-	q, from, until := s.query, s.from, s.until
+func (s *series) counter() *tally.Counter {
+	q, from, until, binLength := s.query, s.from, s.until, s.binLength
 	window, refresh, answers, records := reading.Second(q.Window), reading.Second(q.Refresh), q.remake == nil, q.bin != 0
-	return &tally.Counter{Filter: q.Filter, Step: q.step, File: func(second, arrival reading.Second) (f tally.Filing) {
+	before := s.uses[len(s.uses)-1].Until + max(window, binLength)
+	return &tally.Counter{Filter: q.Filter, Step: q.step, Before: before, File: func(second, arrival reading.Second) (f tally.Filing) {
 		if arrival < from || arrival >= until {
 			return f
 		}
@@ -81,10 +110,11 @@ func ceilTo(s, step reading.Second) reading.Second  { return floorTo(s+step-1, s
 // classOf returns the class of some readings, which it makes if need be. It is nil if no window and no bin needs them any more.
 func (s *series) classOf(of tally.Key) *class {
 	q, key := s.query, tally.Key{Step: of.Step}
-	if of.Cutoff != 0 && of.Step >= q.start() {
-		key.Cutoff = max(of.Cutoff, q.cutoff())
+	cutoff := max(of.Cutoff, q.cutoff())
+	if of.Cutoff != 0 && of.Step >= q.start() && s.servesAny(cutoff-q.Delay-reading.Second(q.Window), of.Step) {
+		key.Cutoff = cutoff
 	}
-	if of.Arrival >= q.bin {
+	if of.Arrival != 0 && of.Arrival >= q.bin && s.serves(floorTo(of.Step, s.binLength)) {
 		key.Arrival = of.Arrival
 	}
 	if s.ended || key.Cutoff == 0 && key.Arrival == 0 {
@@ -118,15 +148,21 @@ func (s *series) forget() {
 	if s.sortedTo == q.end && s.binnedTo == q.bin {
 		return
 	}
+	s.from, s.sortedTo, s.binnedTo = max(s.from, q.from()), q.end, q.bin
+	s.sortClasses()
+	if s.sum != nil && s.sum.end != q.end {
+		s.sum, s.summing = nil, nil
+	}
+}
+
+// sortClasses must follow each change of what classOf goes by.
+func (s *series) sortClasses() {
 	old := s.classes
-	s.from, s.sortedTo, s.binnedTo, s.classes = max(s.from, q.from()), q.end, q.bin, nil
+	s.classes = nil
 	for _, was := range old {
 		if c := s.classOf(was.Key); c != nil {
 			c.loose, c.firm = append(c.loose, was.loose...), append(c.firm, was.firm...)
 		}
-	}
-	if s.sum != nil && s.sum.end != q.end {
-		s.sum, s.summing = nil, nil
 	}
 }
 

@@ -65,6 +65,7 @@ type Territory struct {
 	changed bool                     // the rows, since the queries were made to match them
 	queries []*query                 // the standing ones, and remakes
 	regions map[string]*tally.Region // by version; nil while it is being worked out
+	loaded  []string                 // the versions that the served queries are charged for
 
 	shards         []*shard // in order
 	shardsChanged  bool
@@ -171,8 +172,9 @@ func (t *Territory) admit(now node.Now, redundant bool) {
 	var reviews []budget.Review
 	for _, q := range append(added, remakes...) {
 		a := budget.Application{Key: q.Key, Question: q.remake != nil}
+		a.Indexes, _ = mapBytes(t.versionsOf(q), t.loaded)
 		if q.remake == nil {
-			a.Indexes, a.Origin = t.View.Networks[q.Network].Newest().MatcherBytes, budget.OriginOf(!t.started, t.Clock.Millis(now)-q.Created)
+			a.Origin = budget.OriginOf(!t.started, t.Clock.Millis(now)-q.Created)
 		}
 		q.account, q.chargedFrom = budget.Open(a, t.newest), t.newest
 		reviews = append(reviews, budget.Review{Account: &q.account})
@@ -204,83 +206,6 @@ func (t *Territory) newQueries() (added []*query) {
 	return added
 }
 
-// versionsOf returns the versions of the network that a query's windows and bins still need, oldest first.
-func (t *Territory) versionsOf(q *query) []view.NetworkVersion {
-	if q.suspended() {
-		return nil
-	}
-	network, oldest := t.View.Networks[q.Network], q.start()
-	if q.bin != 0 {
-		oldest = min(oldest, t.View.City.Schedule.OldestBinTaken(q.bin, t.binLength()))
-	}
-	versions := network.From(q.Query, oldest)
-	for len(versions) > 1 && versions[len(versions)-1].Since >= q.until() {
-		versions = versions[:len(versions)-1]
-	}
-	return versions
-}
-
-// followVersions gives each query that is served a series for each version that it needs.
-func (t *Territory) followVersions(now node.Now) {
-	var standing, remakes []*series
-	var needed []string
-	ended := false
-	for _, q := range t.queries {
-		versions := t.versionsOf(q)
-		ended = q.endSeries(func(s *series) bool {
-			i := slices.IndexFunc(versions, func(v view.NetworkVersion) bool { return v.Version == s.region.Version })
-			return i < 0 || i == 0 && s.from > q.from() // The second is if the version before it has left the view too soon.
-		}) || ended
-		for i, v := range versions {
-			needed = append(needed, v.Version)
-			region := t.regionOf(now, q, v.Version)
-			if region == nil || q.seriesOf(v.Version) != nil {
-				continue
-			}
-			s := &series{query: q, region: region, from: q.from(), until: q.until(), beganAt: t.Clock.Millis(now)}
-			if i > 0 {
-				s.from = max(s.from, ceilTo(v.Since, q.step))
-			}
-			s.began, q.series, q.filling = s.from, append(q.series, s), true
-			if q.remake == nil {
-				standing = append(standing, s)
-			} else {
-				remakes = append(remakes, s)
-			}
-		}
-	}
-	maps.DeleteFunc(t.regions, func(version string, r *tally.Region) bool { return r != nil && !slices.Contains(needed, version) })
-	if ended {
-		t.unsubscribe()
-	}
-	t.subscribe(standing)
-	t.subscribe(remakes)
-}
-
-// regionOf returns a query's part of a version, or nil until that is known.
-func (t *Territory) regionOf(now node.Now, q *query, version string) *tally.Region {
-	atlas := t.Maps.Atlas(now, t.View.City, version)
-	if atlas == nil {
-		return nil
-	}
-	whole := t.workOut(t.regions, version, func() *tally.Region { return atlas.Region(t.Shards, t.Place.Territory == 0) })
-	if m := q.remake; whole != nil && m != nil && m.near != nil {
-		return t.workOut(m.regions, version, func() *tally.Region { return whole.Near(m.near) })
-	}
-	return whole
-}
-
-// workOut returns the region of a version from regions, and starts to make it if needed. The region is nil while it is being made in the background.
-func (t *Territory) workOut(regions map[string]*tally.Region, version string, work func() *tally.Region) *tally.Region {
-	region, begun := regions[version]
-	if !begun {
-		var made *tally.Region
-		regions[version] = nil
-		t.Env.Background(func() { made = work() }, func(node.Now) { regions[version] = made })
-	}
-	return region
-}
-
 // tend rounds and sums a query's lots, and keeps it within the memory that there is.
 func (t *Territory) tend(q *query) {
 	if q.suspended() {
@@ -293,7 +218,7 @@ func (t *Territory) tend(q *query) {
 		q.filling = q.filling || filled != lastSecond
 		s.settled = min(filled, t.newest-batchSeconds-1) - min(t.View.City.Schedule.Late(), settleSeconds)
 		s.round()
-		if filled == lastSecond && s.from <= q.start() && q.answering == nil {
+		if filled == lastSecond && s.serves(q.start()) && q.answering == nil {
 			s.sumWindow(t.newest)
 		}
 	}
@@ -313,6 +238,20 @@ func (t *Territory) Accounts(yield func(_ *budget.Account, standing bool) bool) 
 		if !yield(&q.account, q.remake == nil) {
 			return
 		}
+	}
+}
+
+// AddRoom says what each standing query that is served takes, so that the coordinators can tell whether another map fits.
+func (t *Territory) AddRoom(room *wire.MergerRoom) {
+	for _, q := range t.queries {
+		if q.remake != nil || q.suspended() {
+			continue
+		}
+		if room.OnNetworks == nil {
+			room.OnNetworks = map[uint64]wire.NetworkRoom{}
+		}
+		others := room.OnNetworks[q.Key]
+		room.OnNetworks[q.Key] = wire.NetworkRoom{Used: others.Used + q.account.Booked(), Window: others.Window + q.windowBytes}
 	}
 }
 

@@ -43,27 +43,56 @@ func (n Network) Newest() NetworkVersion { return n.Versions[len(n.Versions)-1] 
 
 // At returns the version of a query's window or bin that starts at some second. It is the newest version which was in force by then, or which
 // is older than the query. So no window mixes two versions, and a new version needs no past readings to be matched again.
-func (n Network) At(q *Query, start reading.Second) NetworkVersion {
-	for _, v := range slices.Backward(n.Versions) {
-		if v.Since <= start || v.CreatedMS <= q.FirstCreated() {
-			return v
-		}
-	}
-	return n.Versions[0]
-}
+func (n Network) At(q *Query, start reading.Second) NetworkVersion { return n.From(q, start)[0] }
 
 // From returns the versions of a query's windows and bins that start at some second or later, oldest first.
 func (n Network) From(q *Query, start reading.Second) []NetworkVersion {
-	if len(n.Versions) == 0 {
-		return nil
+	for i, v := range slices.Backward(n.Versions) {
+		if v.Since <= start || v.CreatedMS <= q.FirstCreated() {
+			return n.Versions[i:]
+		}
 	}
-	return n.Versions[slices.Index(n.Versions, n.At(q, start)):]
+	return n.Versions
 }
 
-// MergerBytes estimates what a query on this version takes at a merger, with two readings a second on each segment.
-func (v NetworkVersion) MergerBytes(q *Spec) int {
+// Never is later than any window or bin.
+const Never = reading.Second(1) << 40
+
+// A MapUse is a version, and the time in which a query's windows and bins start that have it.
+type MapUse struct {
+	NetworkVersion
+	From, Until reading.Second
+	Windows     bool // some of them are windows, and not only bins that wait for late readings
+}
+
+// Has reports whether the window or bin that starts at some second has this version.
+func (u MapUse) Has(start reading.Second) bool { return u.From <= start && start < u.Until }
+
+// InUse returns the versions of a query's windows that start at firstWindow or later, and of its bins from firstBin on, oldest first.
+// Either may be Never. A version that was replaced before any of them began is left out, and one that was put back is listed again.
+// Nodes load these maps and no others, and the coordinators keep room for them.
+func (n Network) InUse(q *Query, firstWindow, firstBin, binLength reading.Second) (uses []MapUse) {
+	ceil := func(s, step reading.Second) reading.Second { return (s + step - 1) / step * step }
+	from, window := min(firstWindow, firstBin), reading.Second(q.Window)
+	versions := n.From(q, from)
+	for i, v := range versions {
+		u := MapUse{NetworkVersion: v, From: from, Until: Never}
+		if i+1 < len(versions) {
+			u.Until = versions[i+1].Since
+		}
+		u.Windows = u.Has(ceil(max(from, firstWindow)+window, reading.Second(q.Refresh)) - window)
+		if u.Windows || firstBin != Never && u.Has(ceil(max(from, firstBin), binLength)) {
+			uses = append(uses, u)
+		}
+		from = u.Until
+	}
+	return uses
+}
+
+// WindowBytes estimates what the readings of a query on this version take at a merger, with two a second on each segment.
+func (v NetworkVersion) WindowBytes(q *Spec) int {
 	const perSegment = 750
-	return v.MatcherBytes + v.Segments*(perSegment+(q.Window+int(q.Delay))*5/6)
+	return v.Segments * (perSegment + (q.Window+int(q.Delay))*5/6)
 }
 
 // TableBytes is the most that the answers to one window of a query take at a gateway.

@@ -176,6 +176,14 @@ type MergerRoom struct {
 	Memory, MemoryUsed int // bytes for queries; and the bytes that the queries will take when their windows are full
 	ShortOfCPU         bool
 	Counted            uint64 // the queries up to this key are included
+
+	OnNetworks map[uint64]NetworkRoom `cbor:",omitempty"` // the queries on networks that it serves, by key
+}
+
+// NetworkRoom is the bytes that a query on a network takes at a merger.
+type NetworkRoom struct {
+	Used   int // its part of MemoryUsed, with all its maps
+	Window int // its readings as one map matches them, which each further map needs again
 }
 
 // LayoutProgress says whether a merger could take over from older layouts.

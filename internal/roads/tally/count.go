@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -62,6 +63,7 @@ type Counter struct {
 	Filter reading.Filter
 	File   func(second, arrival reading.Second) Filing
 	Step   reading.Second // unless it is 0, File treats alike the delayed readings of all seconds in one step of this length
+	Before reading.Second // unless it is 0, readings that were taken from then on may be left out
 
 	lots     []*openLot
 	byKey    map[Key]*openLot
@@ -169,15 +171,30 @@ func (r *Region) Count(b *past.Block, takes Takes, counters []*Counter) {
 		}
 	}
 	var columns past.Columns
+	var early past.Rows
+	hour, before := past.HourOf(b.From), wantedBefore(counters, b.To)
 	for _, cell := range b.Cells {
-		if own || r.needs[cell.Cell] {
-			columns.SetRows(&r.city.Grid, cell)
-			count(&columns)
+		if !own && !r.needs[cell.Cell] {
+			continue
 		}
+		if before < b.To { // A map that has been replaced matches only the late readings of its own time.
+			early = slices.DeleteFunc(append(early[:0], cell.Rows...), func(row past.Row) bool { return row.Second(hour) >= before })
+			cell.Rows = early
+		}
+		columns.SetRows(&r.city.Grid, cell)
+		count(&columns)
 	}
 	if b.Columns != nil {
 		b.Columns(count)
 	}
+}
+
+// wantedBefore returns a second from which on none of some counters wants the readings of a block that ends at end.
+func wantedBefore(counters []*Counter, end reading.Second) (before reading.Second) {
+	for _, c := range counters {
+		before = max(before, cmp.Or(c.Before, end))
+	}
+	return before
 }
 
 // stage adds the matched readings of one cell to a counter. own says that the cell is the territory's own: only then are unmatched readings

@@ -1,0 +1,70 @@
+package merger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+func TestAReplacedMapKeepsOnlyTheLateReadingsOfItsOwnBins(t *testing.T) {
+	t.Parallel()
+	w, a := newNetworkHarness(t, options{seed: 15, late: 90, bin: 5}, 0)
+	w.hot = 300
+	w.drawAges = func(reading.Second) []int { return []int{1, 30} }
+	r := a.addQuery(view.Spec{Window: 20, Refresh: 5})
+	w.run(40)
+	before := r.usage.Bytes
+	for edit := range 3 {
+		a.put(lattice(0.0001*float64(edit+1)), 0)
+		w.run(5)
+	}
+	w.run(35)
+	if after := r.usage.Bytes; after > before*3/2 {
+		t.Errorf("the query held %d bytes with one map, and holds %d now that its windows have one again", before, after)
+	}
+	a.wantComplete(r, 5, 85, 1500*time.Millisecond)
+	a.wantHistory(r, 70)
+}
+
+func TestAQueryIsChargedForEveryMapThatItNeeds(t *testing.T) {
+	t.Parallel()
+	w, a := newNetworkHarness(t, options{seed: 16, late: 30, bin: 5}, 1500)
+	r := a.addQuery(view.Spec{Window: 5, Refresh: 5})
+	w.run(10)
+	one := a.network.Newest().MatcherBytes
+	maps := func() int { return r.usage.FullBytes / one }
+	for edit := range 3 {
+		a.put(lattice(0.0001*float64(edit+1)), 1500)
+		a.put(lattice(0.0002*float64(edit+2)), 1500) // No window or bin begins on the one before.
+		w.run(5)
+	}
+	if maps() != 4 {
+		t.Errorf("it is charged for %d maps while the bins of four wait for late readings", maps())
+	}
+	w.run(50)
+	if maps() != 1 || a.checked[answer.Skipped] > 0 {
+		t.Errorf("it is charged for %d maps at last, and the rows by status are %v", maps(), a.checked)
+	}
+}
+
+func TestAMapThatIsPutBackCountsEveryReadingAgain(t *testing.T) {
+	t.Parallel()
+	for name, hearsAfter := range map[string]float64{"the merger hears in time": 0, "it hears late": 8} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, a := newNetworkHarness(t, options{seed: 17, late: 60, bin: 20}, 0)
+			w.hadStaleViews = true
+			r := a.addQuery(view.Spec{Window: 15, Refresh: 5})
+			w.run(21)
+			a.put(lattice(0.0003), 0)
+			w.run(35.5)
+			a.putLate(lattice(0), hearsAfter)
+			w.run(50)
+			a.wantComplete(r, 75, 100, 1500*time.Millisecond)
+			a.wantHistory(r, 80)
+		})
+	}
+}
