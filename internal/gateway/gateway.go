@@ -148,7 +148,13 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		g.queriesRevision = v.Revision
 		g.limitUnread()
 	}
+	known := g.maxKey
 	g.updateQueries(now, u)
+	if g.run != 0 && slices.ContainsFunc(g.networkRings, func(r *windowRing) bool { return r.key > known }) {
+		for _, s := range g.sources {
+			g.subscribeTables(s)
+		}
+	}
 	g.tendMaps(now)
 }
 
@@ -211,7 +217,7 @@ func (g *Gateway) Advance(now node.Now) time.Duration {
 	g.run = cmp.Or(g.run, uint64(now.Wall))
 	for _, s := range g.sources {
 		if s.subscribe(now, g.env) && len(g.networkRings) > 0 {
-			g.env.Send(s.name, &wire.SubscribeTables{Run: g.run})
+			g.subscribeTables(s)
 		}
 		s.requestReplay(now, g.env)
 	}

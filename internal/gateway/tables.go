@@ -24,6 +24,8 @@ const (
 	longestCatchUp = 30 * time.Second
 
 	mapRetry = 2 * time.Second
+	// heardFor is for how many seconds of windows a merger's word on the map counts, since coordinators that are restored may take a map back.
+	heardFor = 60
 )
 
 // tables holds the tables of one ring's windows.
@@ -32,17 +34,19 @@ type tables struct {
 	bytes     int
 	busyUntil time.Duration // overdue windows may be filled until then
 	awaitsMap bool
+
+	// The latest map that a merger has named, and the ends of the first and the last window that it has named it for.
+	heard              view.NetworkVersion
+	heardFrom, heardTo reading.Second
 }
 
 func (t *tables) busy(mono time.Duration) bool { return t.awaitsMap || mono < t.busyUntil }
 
 // collected is the parts of one window's table that have arrived.
 type collected struct {
-	// One for each version of the network. There are two only if a merger has not heard of the newer.
-	versions []*table.Table
-	best     *table.Table // the table with the most complete rows, among the tables whose map is loaded
-	on       *Map
-	shown    *Table // of the best, once it has been read
+	*table.Table
+	on    *Map   // nil until it is loaded
+	shown *Table // once it has been read
 }
 
 // A loadedMap is a version's map, or the state of loading it.
@@ -51,6 +55,36 @@ type loadedMap struct {
 	loading bool
 	retryAt time.Duration
 	failure error
+}
+
+func (g *Gateway) subscribeTables(s *source) {
+	g.env.Send(s.name, &wire.SubscribeTables{Run: g.run, NewestQuery: g.maxKey})
+}
+
+// isOnItsMap reports whether a piece has its window's map, as far as anybody knows. A node that is cut off from the coordinators goes on
+// with an older one, so the latest that the view or any merger has named for the window counts.
+func (g *Gateway) isOnItsMap(r *windowRing, m *wire.TablePiece) bool {
+	t, end := r.tables, m.Part.End
+	var named view.NetworkVersion
+	if versions := g.view.Networks[r.Network].From(&r.Query.Query, end-reading.Second(r.Window)); len(versions) > 0 {
+		named = versions[0]
+	}
+	isCurrent := end <= t.heardTo+reading.Second(r.Refresh)+heardFor
+	switch {
+	case m.MapCreatedMS <= named.CreatedMS:
+	case m.MapCreatedMS > t.heard.CreatedMS || !isCurrent:
+		t.heard, t.heardFrom, t.heardTo = view.NetworkVersion{Version: m.Part.Version, CreatedMS: m.MapCreatedMS}, end, end
+		return true
+	case m.MapCreatedMS == t.heard.CreatedMS:
+		t.heardFrom, t.heardTo = min(t.heardFrom, end), max(t.heardTo, end)
+		return true
+	default:
+		named.Version = m.Part.Version
+	}
+	if isCurrent && t.heardFrom <= end && t.heard.CreatedMS > named.CreatedMS {
+		named = t.heard
+	}
+	return m.Part.Version == named.Version
 }
 
 // receivePiece stores a piece of a table, and acknowledges it unless its query has yet to reach this gateway.
@@ -66,23 +100,22 @@ func (g *Gateway) receivePiece(now node.Now, s *source, m *wire.TablePiece) {
 	}
 	r := *g.byKey.place(p.Query)
 	knowsMasks := g.masks.hear(m.MaskChanges, m.Masked)
-	if r == nil || r.tables == nil || !r.keeps(p.End) || !knowsMasks && g.mayBeMasked(&r.Query.Query, p.End) {
+	if r == nil || r.tables == nil || !r.keeps(p.End) || !knowsMasks && g.mayBeMasked(&r.Query.Query, p.End) || !g.isOnItsMap(r, m) {
 		return
 	}
 	r.makeRoom(p.End)
 	c := r.tables.byEnd[p.End]
-	if c == nil && r.isComplete(p.End) { // It has been dropped for lack of memory.
-		return
-	} else if c == nil {
-		c = new(collected)
-		r.tables.byEnd[p.End] = c
+	if c == nil || c.Window != p.Window {
+		if r.isComplete(p.End) { // It has been sent on another map, or dropped for lack of memory.
+			return
+		}
+		if c != nil {
+			r.tables.bytes -= c.Size()
+		}
+		c = &collected{Table: table.New(p.Window)}
+		r.tables.byEnd[p.End], r.tables.bytes = c, r.tables.bytes+c.Size()
 	}
-	i := slices.IndexFunc(c.versions, func(t *table.Table) bool { return t.Window == p.Window })
-	if i < 0 {
-		i, c.versions = len(c.versions), append(c.versions, table.New(p.Window))
-		r.tables.bytes += c.versions[i].Size()
-	}
-	t := c.versions[i]
+	t := c.Table
 	size, worth := t.Size(), worthOf(t)
 	if t.Add(p) != nil {
 		g.counts.Malformed++
@@ -101,24 +134,21 @@ func worthOf(t *table.Table) int64 {
 	return int64(rows-lacking)<<32 | int64(rows)
 }
 
-// settleTable brings a window's entry up to its tables.
+// settleTable brings a window's entry up to its table.
 func (g *Gateway) settleTable(now node.Now, r *windowRing, end reading.Second) {
 	c := r.tables.byEnd[end]
-	for _, t := range c.versions {
-		m := g.needMap(now, t.Version)
-		if m != nil && m.Segments() == t.Segments && (c.best == nil || !c.best.Complete() && (t.Complete() || worthOf(t) > worthOf(c.best))) {
-			c.best, c.on, c.shown = t, m, nil
-		}
+	if m := g.needMap(now, c.Version); m != nil && m.Segments() == c.Segments {
+		c.on = m
 	}
 	switch was := r.entry(end).state(); {
-	case c.best == nil || was == complete:
+	case c.on == nil || was == complete:
 		return
-	case c.best.Complete():
+	case c.Complete():
 		r.settle(&answer.Packed{End: end})
 		g.scheduleCheck(r)
 		g.counts.Complete++
 		g.counts.Delays.observe(now, end+r.delay, r.created)
-	case c.best.Whole():
+	case c.Whole():
 		// Parts of it may be any merger's, so none confirms it.
 		r.hold(now, 0, &answer.Answer{End: end})
 		g.clock.WindowEnded(now, end+r.delay)
@@ -128,7 +158,7 @@ func (g *Gateway) settleTable(now node.Now, r *windowRing, end reading.Second) {
 
 // hasRows reports whether some segments of a window can be shown.
 func (r *windowRing) hasRows(end reading.Second) bool {
-	return r.tables != nil && r.tables.byEnd[end] != nil && r.tables.byEnd[end].best != nil
+	return r.tables != nil && r.tables.byEnd[end] != nil && r.tables.byEnd[end].on != nil
 }
 
 // readTable gives an event the table of its window, which is settled with some rows.
@@ -140,8 +170,8 @@ func (r *windowRing) readTable(e *Event) {
 	}
 	c := r.tables.byEnd[end]
 	if c.shown == nil {
-		c.shown = &Table{Map: c.on, pieces: slices.Clone(c.best.Pieces())}
-		if n, known := c.best.Unmatched(); known && (n >= r.MinCount || n == 0 && !r.Floored) {
+		c.shown = &Table{Map: c.on, pieces: slices.Clone(c.Pieces())}
+		if n, known := c.Unmatched(); known && (n >= r.MinCount || n == 0 && !r.Floored) {
 			c.shown.unmatched = &n
 		}
 	}
@@ -193,9 +223,8 @@ func (g *Gateway) dropOldTables(r *windowRing) {
 		if oldest >= r.oldest && (g.Memory == 0 || used <= g.Memory || len(r.tables.byEnd) <= fewest) {
 			return
 		}
-		for _, t := range r.tables.byEnd[oldest].versions {
-			r.tables.bytes, used = r.tables.bytes-t.Size(), used-t.Size()
-		}
+		size := r.tables.byEnd[oldest].Size()
+		r.tables.bytes, used = r.tables.bytes-size, used-size
 		delete(r.tables.byEnd, oldest)
 	}
 }
@@ -244,9 +273,7 @@ func (g *Gateway) tendMaps(now node.Now) {
 			versions = append(versions, v.Version)
 		}
 		for _, c := range r.tables.byEnd {
-			for _, t := range c.versions {
-				versions = append(versions, t.Version)
-			}
+			versions = append(versions, c.Version)
 		}
 		slices.Sort(versions)
 		r.tables.awaitsMap = false

@@ -41,6 +41,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
@@ -53,6 +54,8 @@ type History struct {
 	MaxBytes int             // that one call of Answer or ImportBatch may take; 0 for no limit
 	Standing map[uint64]bool // the first generations of the queries that exist, whose bins go only when they expire
 	Masked   Masked          // bins of these seconds are left out of answers, but stay in the store, since a mask can be lifted
+
+	Networks map[string]view.Network // as in the view. They decide between copies of a bin of segments that have different maps.
 
 	// Upgrade, if set, brings each row that is read up to date. It may change no key.
 	Upgrade func(*Bin)

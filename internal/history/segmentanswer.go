@@ -30,8 +30,9 @@ type SegmentNumbers func(version string) ([]int32, error)
 
 // AnswerSegments is Answer for some segments of one network query. An answer's Query is its segment's index
 // among them. A bin whose version of the network lacks a segment is missing for that segment.
-func (h *History) AnswerSegments(ctx context.Context, q *view.Query, asks []SegmentAsk, numbers SegmentNumbers, p *Period, emit func(*Answer)) error {
-	r := &segmentReader{History: h, query: q, asks: asks, numbers: numbers, byVersion: map[string][]int32{}}
+// It returns, by step, the version to which all of the step's readings were matched, or "" if there are several or none.
+func (h *History) AnswerSegments(ctx context.Context, q *view.Query, asks []SegmentAsk, numbers SegmentNumbers, p *Period, emit func(*Answer)) (versions []string, _ error) {
+	r := &segmentReader{History: h, query: q, period: p, asks: asks, numbers: numbers, byVersion: map[string][]int32{}, ofStep: map[int]string{}}
 	// Each segment stands in for a query, whose generation is its index plus 1.
 	queries := make([]*view.Query, len(asks))
 	for i, ask := range asks {
@@ -40,18 +41,39 @@ func (h *History) AnswerSegments(ctx context.Context, q *view.Query, asks []Segm
 	}
 	own := *h
 	own.segments = r
-	return own.answerAtBestCutoffs(ctx, queries, p, emit)
+	err := own.answerAtBestCutoffs(ctx, queries, p, emit)
+	versions = make([]string, p.Steps())
+	for step, version := range r.ofStep {
+		versions[step] = version
+	}
+	return versions, err
 }
 
 // A segmentReader gives one request the bins of segments, as rows, and their sums.
 type segmentReader struct {
 	*History
 	query   *view.Query
+	period  *Period
 	asks    []SegmentAsk
 	numbers SegmentNumbers
 
 	mu        sync.Mutex
 	byVersion map[string][]int32
+	ofStep    map[int]string // the version of the bins that have been read, or "" if they have several
+}
+
+// noteVersion notes that a bin or sum with some start and version has been read.
+func (r *segmentReader) noteVersion(start reading.Second, version string) {
+	step, selected := r.period.StepOf(start)
+	if !selected {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if other, known := r.ofStep[step]; known && other != version {
+		version = ""
+	}
+	r.ofStep[step] = version
 }
 
 // catalog lists all files that can have rows of the days that overlap a span.
@@ -97,12 +119,17 @@ func (r *segmentReader) read(ctx context.Context, midnight reading.Second, files
 	}
 	numbers := func(version string) ([]int32, error) { return r.numbersOf(version, want.generations) }
 	for listings := 1; ; listings++ {
-		rows, err := r.openRows(ctx, slices.DeleteFunc(slices.Clone(files), hasNone), r.query.ID, selected)
+		rows, err := r.openRows(ctx, slices.DeleteFunc(slices.Clone(files), hasNone), r.query, selected)
 		if err == nil {
 			rows.isWanted = func(generation uint64, start reading.Second) bool {
 				return r.asks[generation-1].has(int((start - p.from) / p.step))
 			}
 			err = rows.read(ctx, want.generations, numbers, want.memory, visit)
+			for i := range rows.rows {
+				if row := &rows.rows[i]; row.used {
+					r.noteVersion(row.Start(), row.Manifest)
+				}
+			}
 		}
 		if !errors.Is(err, fs.ErrNotExist) || listings == mostListings {
 			return err

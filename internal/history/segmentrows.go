@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/keyed"
 )
 
@@ -29,6 +31,7 @@ type segmentRows struct {
 type storedRow struct {
 	Bin  // without a generation and readings. Its manifest is its version of the network.
 	file *rowsOfFile
+	used bool // it has been visited for some segment
 }
 
 // rowsOfFile is one file's part in a segmentRows.
@@ -49,7 +52,7 @@ type foundRow struct {
 const noRow, emptyRow, firstFound = 0, 1, 2
 
 // openRows reads the headers of the files that have a selected bin.
-func (h *History) openRows(ctx context.Context, files []segmentFile, query string, selected func(reading.Second) bool) (*segmentRows, error) {
+func (h *History) openRows(ctx context.Context, files []segmentFile, q *view.Query, selected func(reading.Second) bool) (*segmentRows, error) {
 	const readAhead = 16 << 10
 	s := &segmentRows{History: h}
 	for _, f := range files {
@@ -71,7 +74,7 @@ func (h *History) openRows(ctx context.Context, files []segmentFile, query strin
 				if !selected(start) || f.Until != 0 && start+f.Seconds > reading.Second(f.Until) {
 					continue
 				}
-				row := &storedRow{Row{start, batch.Arrival}.Bin(query, 0, f.Seconds, 0), f}
+				row := &storedRow{Bin: Row{start, batch.Arrival}.Bin(q.ID, 0, f.Seconds, 0), file: f}
 				row.ImportedMS, row.Manifest, row.Observed = batch.ImportedMS, batch.Version, 1
 				if start >= batch.Growing {
 					row.NextArrivalMS = (batch.Arrival + f.Seconds).Millis()
@@ -80,7 +83,19 @@ func (h *History) openRows(ctx context.Context, files []segmentFile, query strin
 			}
 		}
 	}
-	slices.SortStableFunc(order, func(a, b *storedRow) int { return compareBins(&a.Bin, &b.Bin) })
+	network := h.Networks[q.Network]
+	offItsMap := func(row *storedRow) int {
+		if row.ImportedMS == 0 && network.Outdates(q, row.Start(), row.Manifest) {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(order, func(a, b *storedRow) int {
+		if a.key() != b.key() || a.ImportedMS != b.ImportedMS {
+			return compareBins(&a.Bin, &b.Bin)
+		}
+		return cmp.Or(offItsMap(a)-offItsMap(b), compareBins(&a.Bin, &b.Bin))
+	})
 	s.rows = make([]storedRow, len(order))
 	for i, row := range order {
 		s.rows[i], row.file.places[batchOf[row]][row.Start()] = *row, i
@@ -147,7 +162,8 @@ func (s *segmentRows) read(ctx context.Context, generations []uint64, numbers Se
 }
 
 // visitBest visits one copy of each of a segment's rows, reusing b, which has the segment's generation. A merger whose view was stale may
-// have matched a bin with an older version of the network, so a bin takes only the additions that have the bin's own version.
+// have matched a bin with an older version of the network. So a bin takes the copy of an addition that has its own version, and failing
+// that, what the segment with the same id has in another.
 func (s *segmentRows) visitBest(has []int32, summer *keyed.Summer, b *Bin, visit func(*Bin)) {
 	var last, bin *storedRow
 	for i, found := range has {
@@ -158,10 +174,10 @@ func (s *segmentRows) visitBest(has []int32, summer *keyed.Summer, b *Bin, visit
 		if row.ArrivalMS == 0 {
 			bin = row
 		}
-		if bin == nil || row.Manifest != bin.Manifest {
+		if bin == nil || bin.StartMS != row.StartMS || row.Manifest != bin.Manifest && s.hasCopyAfter(i, has, bin.Manifest) {
 			continue
 		}
-		last = row
+		last, row.used = row, true
 		generation, speeds, weights, cohorts := b.Generation, b.Speeds[:0], b.Weights[:0], b.Cohorts[:0]
 		*b = row.Bin
 		b.Generation, b.Speeds, b.Weights, b.Cohorts = generation, speeds, weights, cohorts
@@ -169,6 +185,16 @@ func (s *segmentRows) visitBest(has []int32, summer *keyed.Summer, b *Bin, visit
 			visit(b)
 		}
 	}
+}
+
+// hasCopyAfter reports whether a segment has a later copy of a row with some version.
+func (s *segmentRows) hasCopyAfter(row int, has []int32, version string) bool {
+	for i := row + 1; i < len(has) && s.rows[i].key() == s.rows[row].key(); i++ {
+		if has[i] != noRow && s.rows[i].Manifest == version {
+			return true
+		}
+	}
+	return false
 }
 
 // fillFound fills the bin from a segment's record, and reports false if the record is malformed.

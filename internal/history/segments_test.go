@@ -70,7 +70,7 @@ func sampleAnswers(t *testing.T, data []byte) (answers [4]answer.Answer) {
 	}
 	if err == nil {
 		numbers := func(string) ([]int32, error) { return []int32{3, 70, 130, 199}, nil }
-		err = h.AnswerSegments(t.Context(), segmentsQuery, make([]SegmentAsk, 4), numbers, period, func(a *Answer) { answers[a.Query] = a.Answer })
+		_, err = h.AnswerSegments(t.Context(), segmentsQuery, make([]SegmentAsk, 4), numbers, period, func(a *Answer) { answers[a.Query] = a.Answer })
 	}
 	if err != nil {
 		t.Fatal(err)

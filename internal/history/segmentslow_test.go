@@ -31,7 +31,7 @@ func TestTheScreenLetsTheSlowStepsThroughAndOnlyThoseAreAnswered(t *testing.T) {
 	}
 	counts := map[[2]int]uint64{}
 	asks := []SegmentAsk{{Steps: []int32{1}}, {Steps: []int32{0, 2}}, {Steps: []int32{}}, {Steps: []int32{}}}
-	err := h.AnswerSegments(t.Context(), segmentsQuery, asks, numbers, period, func(a *Answer) { counts[[2]int{a.Query, a.Step}] = a.Count })
+	_, err := h.AnswerSegments(t.Context(), segmentsQuery, asks, numbers, period, func(a *Answer) { counts[[2]int{a.Query, a.Step}] = a.Count })
 	if err != nil || !reflect.DeepEqual(counts, map[[2]int]uint64{{0, 1}: 2, {1, 0}: 300, {1, 2}: 0}) {
 		t.Errorf("the steps that were asked for have %v, %v", counts, err)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // A network query has sums like the others (sums.go), but in files of its own, in which each segment of each version stands in for a query.
@@ -102,7 +103,7 @@ func (h *History) segmentCatalogs(ctx context.Context, days map[reading.Second][
 // versions of the network, since only a segment's id can decide between such copies.
 func (h *History) sumSegmentsOfDay(ctx context.Context, c *catalog, midnight reading.Second) error {
 	const segmentsAtOnce = 1024
-	rows, err := h.openRows(ctx, c.segments[midnight], "", func(start reading.Second) bool { return midnight <= start && start < midnight+day })
+	rows, err := h.openRows(ctx, c.segments[midnight], new(view.Query), func(start reading.Second) bool { return midnight <= start && start < midnight+day })
 	if err != nil {
 		return err
 	}
@@ -157,7 +158,7 @@ func (s *segmentRows) damage() (err error) {
 
 // readSums visits the selected sums of some segments in order, or none if it fails.
 func (r *segmentReader) readSums(ctx context.Context, files []sumFile, want selection, selects func(reading.Second) bool, visit func(*term)) error {
-	generations := map[uint64][]uint64{} // by key
+	generations, versionOf := map[uint64][]uint64{}, map[uint64]string{} // by key
 	for _, version := range files[0].versions {
 		numbers, err := r.numbersOf(version, want.generations)
 		if err != nil {
@@ -166,6 +167,7 @@ func (r *segmentReader) readSums(ctx context.Context, files []sumFile, want sele
 		for i, n := range numbers {
 			if n >= 0 {
 				generations[sumKeyOf(version, n)] = append(generations[sumKeyOf(version, n)], want.generations[i])
+				versionOf[sumKeyOf(version, n)] = version
 			}
 		}
 	}
@@ -179,6 +181,7 @@ func (r *segmentReader) readSums(ctx context.Context, files []sumFile, want sele
 	sums := sumReader{store: r.Store, want: &want, selects: selects, visit: func(t *term) {
 		own := t.take()
 		own.query = r.query.ID
+		r.noteVersion(own.start, versionOf[t.generation])
 		for _, own.generation = range generations[t.generation] {
 			terms = append(terms, own)
 		}

@@ -86,7 +86,8 @@ func (f *roadFixture) ask(h *History, r api.HistoryRequest, segments ...int32) [
 		return numbers, nil
 	}
 	answers := make([]Answer, len(segments)*p.Steps())
-	f.check(h.AnswerSegments(f.t.Context(), &f.query, make([]SegmentAsk, len(segments)), numbers, p, func(a *Answer) { answers[a.Query*p.Steps()+a.Step] = *a }))
+	_, err = h.AnswerSegments(f.t.Context(), &f.query, make([]SegmentAsk, len(segments)), numbers, p, func(a *Answer) { answers[a.Query*p.Steps()+a.Step] = *a })
+	f.check(err)
 	return answers
 }
 

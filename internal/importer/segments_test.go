@@ -44,7 +44,7 @@ func (c *cluster) segmentCounts(segment int32) map[int]uint64 {
 	period := must(history.NewPeriod(&api.HistoryRequest{FromMS: day.UnixMilli(), ToMS: day.AddDate(0, 0, 3).UnixMilli(), StepS: 300}, 300))
 	found := make([]history.Answer, period.Steps())
 	numbers := func(string) ([]int32, error) { return []int32{segment}, nil }
-	must(0, c.AnswerSegments(c.t.Context(), c.queries["roads"], make([]history.SegmentAsk, 1), numbers, period, func(a *history.Answer) { found[a.Step] = *a }))
+	must(c.AnswerSegments(c.t.Context(), c.queries["roads"], make([]history.SegmentAsk, 1), numbers, period, func(a *history.Answer) { found[a.Step] = *a }))
 	counts := map[int]uint64{}
 	for _, a := range found {
 		if a.Complete() {

@@ -423,7 +423,7 @@ func (a *tableAudit) history(r *record, ids []string, from, to, step reading.Sec
 		}
 		return numbers, nil
 	}
-	err = a.kept().AnswerSegments(w.t.Context(), &r.Query, make([]history.SegmentAsk, len(ids)), numbers, period, func(got *history.Answer) { answers[got.Query][got.Step] = *got })
+	_, err = a.kept().AnswerSegments(w.t.Context(), &r.Query, make([]history.SegmentAsk, len(ids)), numbers, period, func(got *history.Answer) { answers[got.Query][got.Step] = *got })
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -431,7 +431,7 @@ func (a *tableAudit) history(r *record, ids []string, from, to, step reading.Sec
 }
 
 func (a *tableAudit) kept() *history.History {
-	return &history.History{Store: a.w.config.Store, Cluster: a.w.view.Cluster.ID, Log: slog.New(slog.DiscardHandler)}
+	return &history.History{Store: a.w.config.Store, Cluster: a.w.view.Cluster.ID, Networks: map[string]view.Network{"roads": a.network}, Log: slog.New(slog.DiscardHandler)}
 }
 
 // checkHistory checks the bins of the segments in the city up to a time, one by one and added up. It returns the first bin that each lacks.

@@ -68,3 +68,22 @@ func TestAMapThatIsPutBackCountsEveryReadingAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestBinsThatACutOffMergerWroteWithTheOldMapAreMadeAgain(t *testing.T) {
+	t.Parallel()
+	w, a := newNetworkHarness(t, options{seed: 18, late: 15, bin: 10}, 0)
+	w.hadStaleViews = true
+	w.drawAges = func(reading.Second) []int { return []int{1, 12} }
+	w.start("b")
+	w.putLayout(2, []string{"a", "b"})
+	w.dropLayout(1)
+	r := a.addQuery(view.Spec{Window: 5, Refresh: 5})
+	w.run(15)
+	w.hosts["a"].stale = true
+	a.put(lattice(0.0003), 0)
+	w.run(30)
+	w.hosts["a"].stale = false
+	w.hosts["a"].call(w.hosts["a"].applyUpdates)
+	w.run(40)
+	a.wantHistory(r, 50)
+}

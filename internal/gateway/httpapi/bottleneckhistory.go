@@ -116,7 +116,7 @@ func (s *slowSearch) read(ctx context.Context, kept *history.History, period *hi
 		return numbers, err
 	}
 	var mu sync.Mutex
-	err = kept.AnswerSegments(ctx, &q.Query, asks, theirNumbers, period, func(a *history.Answer) {
+	_, err = kept.AnswerSegments(ctx, &q.Query, asks, theirNumbers, period, func(a *history.Answer) {
 		p, e := s.places[suspects[a.Query]], historyEvent(q, period, a)
 		e.Row = gateway.Row{Map: p.Map, Segment: p.Segment, CloseCalls: a.CloseCalls}
 		t := e.Traffic()

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"net/http"
 	"slices"
-	"sync"
 
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/history"
@@ -119,15 +118,8 @@ func (h *historyHandlers) readSegments(ctx context.Context, kept *history.Histor
 	for i, p := range places {
 		asks[i].Thresholds = p.Thresholds(&limits[i])
 	}
-	var mu sync.Mutex
-	var versions []string // of the bins
-	numbers := func(version string) ([]int32, error) {
-		mu.Lock()
-		defer mu.Unlock()
-		versions = append(versions, version)
-		return h.numbersIn(ctx, version, places)
-	}
-	err := kept.AnswerSegments(ctx, &q.Query, asks, numbers, period, func(a *history.Answer) {
+	numbers := func(version string) ([]int32, error) { return h.numbersIn(ctx, version, places) }
+	versions, err := kept.AnswerSegments(ctx, &q.Query, asks, numbers, period, func(a *history.Answer) {
 		e := &events[a.Query*period.Steps()+a.Step]
 		*e = historyEvent(q, period, a)
 		e.Row = gateway.Row{Map: places[a.Query].Map, Segment: places[a.Query].Segment, Left: gateway.NotInStream, CloseCalls: a.CloseCalls}
@@ -135,30 +127,10 @@ func (h *historyHandlers) readSegments(ctx context.Context, kept *history.Histor
 	if err != nil {
 		return err
 	}
-	networks, err := h.backend.networks()
 	for i := range events {
-		events[i].Step.Version = versionOfStep(&events[i], networks[q.Network], versions)
+		events[i].Step.Version = versions[i%len(versions)]
 	}
-	return err
-}
-
-// versionOfStep returns the network's version to which all of a step's readings were matched, given
-// the versions of the whole period's bins. It returns "" if there may be several.
-func versionOfStep(e *gateway.Event, n view.Network, versions []string) string {
-	switch {
-	case len(versions) == 1:
-		return versions[0]
-	case len(versions) == 0 || len(n.Versions) == 0 || e.Step.Imported > 0 || e.Step.Start < reading.SecondOf(e.Query.FirstCreated()):
-		return ""
-	}
-	first := n.At(&e.Query.Query, e.Step.Start)
-	if first.Since > e.Step.Start && first.CreatedMS > e.Query.FirstCreated() { // The view lacks the version of that time, such as an earlier cluster's.
-		return ""
-	}
-	if first == n.At(&e.Query.Query, e.Answer.End-1) && slices.Contains(versions, first.Version) {
-		return first.Version
-	}
-	return ""
+	return nil
 }
 
 // numbersIn returns the number of each of some segments in a version, or -1. It is called in a turn at the store.

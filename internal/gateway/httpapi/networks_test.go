@@ -109,7 +109,7 @@ func (r *harness) tableOf(n api.Network, end int, speedOf func(segment int) read
 			}
 		}
 		p.Finish(&table.Row{Answer: answer.Answer{Status: answer.Empty, Observed: 1}})
-		pieces = append(pieces, &wire.TablePiece{Run: 1, Part: table.Part{Source: table.Source{Territories: 1}, Packed: p.Pack()}})
+		pieces = append(pieces, &wire.TablePiece{Run: 1, MapCreatedMS: n.CreatedMS, Part: table.Part{Source: table.Source{Territories: 1}, Packed: p.Pack()}})
 	}
 	pieces[0].Part.Unmatched = new(uint64(7))
 	return pieces

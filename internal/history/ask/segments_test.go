@@ -59,11 +59,12 @@ func (w *networkWorld) checkSegments(q *view.Query, from, to reading.Second) (la
 	var mu sync.Mutex
 	var answers []history.Answer
 	numbers := func(string) ([]int32, error) { return []int32{0, 1, 2, 3, 4, 5}, nil }
-	w.must(w.kept().AnswerSegments(w.t.Context(), q, make([]history.SegmentAsk, w.Segments()), numbers, p, func(a *history.Answer) {
+	_, err := w.kept().AnswerSegments(w.t.Context(), q, make([]history.SegmentAsk, w.Segments()), numbers, p, func(a *history.Answer) {
 		mu.Lock()
 		defer mu.Unlock()
 		answers = append(answers, *a)
-	}))
+	})
+	w.must(err)
 	lacking = map[roads.Segment][]int{}
 	for segment := range roads.Segment(w.Segments()) {
 		street, backward := w.Street(segment)

@@ -86,7 +86,7 @@ func (t *Territory) answerIfDue(now node.Now, q *query) {
 	if s.summing != nil || lacks && t.Clock.Millis(now) < t.Deadline(&q.Spec, q.cutoff(), s.beganAt, untried && t.uncountedBytes > 0) {
 		return
 	}
-	t.answer(now, q, s)
+	t.answer(now, q, s, version)
 }
 
 func (t *Territory) header(q *query, version string, segments int) table.Header {
@@ -96,7 +96,7 @@ func (t *Territory) header(q *query, version string, segments int) table.Header 
 	}
 }
 
-func (t *Territory) answer(now node.Now, q *query, s *series) {
+func (t *Territory) answer(now node.Now, q *query, s *series, version view.NetworkVersion) {
 	lots, holes := s.lotsOf(q.counts), slices.Collect(t.holes(s, q.start(), q.end, q.cutoff()))
 	if s.sum != nil {
 		lots, s.sum = s.sum.lots, nil
@@ -130,7 +130,7 @@ func (t *Territory) answer(now node.Now, q *query, s *series) {
 			if piece == 0 {
 				part.Unmatched = unmatched
 			}
-			t.Outbox.add(now, part)
+			t.Outbox.add(now, part, version)
 		},
 		done: func(node.Now) {
 			q.answering = nil
@@ -166,7 +166,7 @@ func (t *Territory) skip(now node.Now, q *query, version view.NetworkVersion) {
 	for header.Index = range table.Pieces(version.Segments) {
 		p.Reset(header, nil, len(q.Quantiles), max(len(q.Thresholds), 1))
 		p.Finish(&table.Row{Answer: answer.Answer{Status: answer.Skipped, Shortage: q.account.Shortage()}})
-		t.Outbox.add(now, table.Part{Source: t.Place, Packed: p.Pack()})
+		t.Outbox.add(now, table.Part{Source: t.Place, Packed: p.Pack()}, version)
 	}
 	q.skipTo(q.end + 1)
 }

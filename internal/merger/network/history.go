@@ -66,6 +66,7 @@ type recording struct {
 	ledgers   map[uint64]*ledger // by the key of the history
 	deleted   map[string]view.Deleted
 	stored    *history.StoredSegments // as of the last check
+	mapCheck  history.MapCheck        // used only by the check that is under way
 	checkedAt reading.Second          // when that began
 	stale     bool                    // something has been written since, or a query has come
 
@@ -143,10 +144,14 @@ func (t *Territory) useStore() {
 	}
 	var stored *history.StoredSegments
 	var removed []uint64
-	h, length, ledgers := t.History, t.binLength(), maps.Clone(t.ledgers)
+	h, length, ledgers, rows := *t.History, t.binLength(), maps.Clone(t.ledgers), map[uint64]*view.Query{}
+	h.Networks = t.View.Networks
+	for key, l := range ledgers {
+		rows[key] = l.row
+	}
 	t.checkedAt, t.stale = t.newest, false
 	t.inBackground(func(ctx context.Context) (err error) {
-		stored, err = h.StoredSegments(ctx, from, to, length)
+		stored, err = t.mapCheck.StoredSegments(ctx, &h, rows, from, to, length)
 		if err == nil && len(ledgers) > 0 {
 			removed, err = h.Tombstones(ctx) // They are written before the bins go.
 		}

@@ -40,7 +40,9 @@ type subscriber struct {
 	gateway string
 	run     uint64
 	until   time.Duration
+	newest  uint64 // as in wire.SubscribeTables
 
+	unknown      []*keptPiece // of queries that it has yet to hear of
 	fresh, older []*keptPiece // yet to be sent; the older ones were made before it subscribed
 	sent, again  []sentPiece  // pieces in flight, and pieces whose acknowledgement is overdue
 	underWay     int          // bytes
@@ -65,9 +67,9 @@ func (o *Outbox) SetMaskChanges(changes int, v *view.View) {
 	}
 }
 
-func (o *Outbox) add(now node.Now, part table.Part) {
+func (o *Outbox) add(now node.Now, part table.Part, on view.NetworkVersion) {
 	o.number++
-	p := &keptPiece{&wire.TablePiece{Run: o.run, Number: o.number, Part: part, MaskChanges: o.maskChanges, Masked: o.masked}, now.Mono}
+	p := &keptPiece{&wire.TablePiece{Run: o.run, Number: o.number, Part: part, MapCreatedMS: on.CreatedMS, MaskChanges: o.maskChanges, Masked: o.masked}, now.Mono}
 	o.pieces, o.size = append(o.pieces, p), o.size+part.Size()
 	for _, s := range o.subscribers {
 		s.fresh = append(s.fresh, p)
@@ -86,6 +88,9 @@ func (o *Outbox) Subscribe(now node.Now, gateway string, m *wire.SubscribeTables
 		o.subscribers = append(o.subscribers, s)
 	}
 	s.until = now.Mono + limits.AnswerLease
+	if m.NewestQuery > s.newest {
+		s.newest, s.fresh, s.unknown = m.NewestQuery, append(s.unknown, s.fresh...), nil
+	}
 }
 
 func (o *Outbox) subscriber(gateway string) *subscriber {
@@ -118,9 +123,15 @@ func (o *Outbox) Flush(now node.Now, tick bool) {
 	for _, s := range o.subscribers {
 		if tick {
 			s.noteOverdue(now)
+			s.unknown = slices.DeleteFunc(s.unknown, func(p *keptPiece) bool { return p.TablePiece == nil })
 		}
 		for s.underWay < sendWindow && len(s.fresh)+len(s.again)+len(s.older) > 0 && o.env.Queued(s.gateway) < sendWindow {
-			if p := s.next(); p.TablePiece != nil {
+			p := s.next()
+			switch {
+			case p.TablePiece == nil:
+			case s.newest != 0 && p.Part.Query > s.newest:
+				s.unknown = append(s.unknown, p.keptPiece)
+			default:
 				p.number, p.size, p.at = p.Number, p.Part.Size(), now.Mono
 				s.sent, s.underWay = append(s.sent, p), s.underWay+p.size
 				o.env.Send(s.gateway, p.TablePiece)

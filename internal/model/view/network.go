@@ -45,6 +45,12 @@ func (n Network) Newest() NetworkVersion { return n.Versions[len(n.Versions)-1] 
 // is older than the query. So no window mixes two versions, and a new version needs no past readings to be matched again.
 func (n Network) At(q *Query, start reading.Second) NetworkVersion { return n.From(q, start)[0] }
 
+// Outdates reports whether a window or bin that starts at some second must not have a version, as when its merger had not heard of a newer
+// one. A version that the network does not list may be newer than this view, and is not outdated.
+func (n Network) Outdates(q *Query, start reading.Second, version string) bool {
+	return slices.ContainsFunc(n.Versions, func(v NetworkVersion) bool { return v.Version == version }) && n.At(q, start).Version != version
+}
+
 // From returns the versions of a query's windows and bins that start at some second or later, oldest first.
 func (n Network) From(q *Query, start reading.Second) []NetworkVersion {
 	for i, v := range slices.Backward(n.Versions) {
