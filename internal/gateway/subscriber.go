@@ -441,6 +441,9 @@ func (s *Subscriber) UntilDue(now node.Now) time.Duration {
 	return time.Duration(s.gateway.view.City.Schedule.Cutoff(first, 0)-millis) * time.Millisecond
 }
 
+// Queries returns about how many queries the subscriber follows.
+func (s *Subscriber) Queries() int { return len(s.cursors) }
+
 // Ended reports whether the subscriber named queries, and has read all there was of each before it was deleted.
 func (s *Subscriber) Ended() bool { return s.named != nil && len(s.cursors) == 0 }
 

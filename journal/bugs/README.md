@@ -621,6 +621,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A coordinator's check of its disk erased its vote](a-check-of-the-disk-erased-a-vote.md)
 - [An `up` that failed counted as the city's first cluster](a-failed-up-counted-as-a-cluster.md)
 - [A change that a gateway heard of late took its streams back](a-change-heard-of-late-took-a-stream-back.md)
+- [A client that cannot state its positions can skip a new query's first windows](a-client-without-positions-skips-a-new-querys-windows.md) **Open.**
 - [An hour without a usual speed ended a jam's alert](a-new-hour-ended-a-jam.md)
 - [A move to a new cluster left alerts firing in silence](a-move-left-alerts-firing.md)
 - [Python could not give a GeometryCollection as an area](python-refused-a-geometry-collection.md)

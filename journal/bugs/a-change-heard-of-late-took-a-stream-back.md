@@ -13,6 +13,6 @@ A position that a subscriber states holds for all later generations. A client th
 
 **Rejected.** A field `first_generation` in each answer, by which a client could tell a change from another query under the id. It would cost bytes in both formats, for the one case below.
 
-**Cost.** Windows that the late gateway gave as gaps stay gaps, though the new generation has answers. A client that cannot state its positions, and whose gateway was behind, skips the first windows of another query that has taken an id, as far as it has had those times under that id.
+**Cost.** Windows that the late gateway gave as gaps stay gaps, though the new generation has answers. A client that cannot state its positions, and whose gateway was behind, [skips the first windows](a-client-without-positions-skips-a-new-querys-windows.md) of another query that has taken an id, as far as it has had those times under that id.
 
 **Test.** In internal/gateway, `TestAChangeThatIsHeardOfLateRepeatsNoWindow` and the four after it. In internal/model/resume and in Python, the tests of a gateway that was not told the position, and of a window that was cut short. The simulation checks the order across generations.

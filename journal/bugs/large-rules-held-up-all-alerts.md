@@ -10,13 +10,13 @@ Fixed. A hang.
 
 **Fix.**
 
-- The ruler applies both limits to the segments that rules match now. The newest rules of the owners that have most judge none, and say so in `GridlineNoData`.
+- The ruler applies both limits to what rules match now. The newest rules of the owners that have most judge no segments and no further queries, and say so in `GridlineNoData`.
 - A large table ends a rule's turn. Small rules go before the next, and the owners of large ones take turns.
 - The segments that have no episode, which are nearly all, are judged on several cores.
 - The status gives the lag. A gateway whose ruler has not finished a step for 30 s is not healthy, and loses its duties if another can take them.
 
 **Rejected.** A limit on matches for each second, which would refuse rules that are allowed today. Calling a gateway unhealthy when large rules only lag: all gateways would leave their load balancer together.
 
-**Cost.** A segment that has an episode is judged twice. Matches of queries that are on no network are still limited only when a rule is made.
+**Cost.** A segment that has an episode is judged twice. A rule that does not fit still follows its queries, at about 100 bytes each.
 
 **Test.** internal/gateway/alert/ruler/turns_test.go, `TestAGatewayWhoseRulerHasStoppedIsNotHealthyAndOffersItsDuties`.

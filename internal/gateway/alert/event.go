@@ -52,7 +52,7 @@ type Event struct {
 	State   State  `json:"state"`             // in which it fired
 	Queries int    `json:"queries,omitempty"` // how many lack data, of which the Subject was the first
 
-	OverLimit bool `json:"over_limit,omitempty"` // they lack it because the rule has come to match too many segments
+	OverLimit bool `json:"over_limit,omitempty"` // they lack it because the rule has come to match too many places
 }
 
 // Raising returns the event for one of a state's alerts.

@@ -142,7 +142,7 @@ func (r *Rule) describe(n *Notification, e *Event) {
 			n.Annotations["summary"] = fmt.Sprintf("at least %d %s have no complete answers, or too little of them was observed, or they have had no readings since a jam, so rule %s cannot be evaluated on them. The first was %s", e.Queries, places, r.ID, place)
 		}
 		if e.OverLimit {
-			n.Annotations["summary"] = fmt.Sprintf("rule %s judges no segments, since it has come to match more than its owner's rules, or all rules together, may; narrow it, or delete others", r.ID)
+			n.Annotations["summary"] = fmt.Sprintf("rule %s judges no segments and no further queries, since it has come to match more than its owner's rules, or all rules together, may; narrow it, or delete others", r.ID)
 		}
 		n.Annotations["queries"] = fmt.Sprint(max(e.Queries, 1))
 		return

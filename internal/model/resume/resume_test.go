@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 )
 
 func TestWhichAnswersAreNewWhenAGenerationGoesBack(t *testing.T) {
@@ -71,5 +72,14 @@ func TestAWindowThatWasCutShortGoesOnInTheNextGeneration(t *testing.T) {
 	}
 	if got := []bool{row(1, 2), row(2, 2), row(2, 1), row(2, 0)}; !slices.Equal(got, []bool{true, false, true, true}) {
 		t.Errorf("the rows that are new: %v", got)
+	}
+}
+
+func TestAnotherQueryUnderAnIDHasItsFirstWindowsThoughTheGatewayWasNotToldThePosition(t *testing.T) {
+	known.Bug(t, "a-client-without-positions-skips-a-new-querys-windows")
+	var p Position
+	p.AdvanceUnstated(&api.Answer{Generation: 1, EndMS: 5000, Area: api.Area{Digest: "deleted"}})
+	if !p.AdvanceUnstated(&api.Answer{Generation: 2, EndMS: 4000, Area: api.Area{Digest: "another"}}) {
+		t.Error("the other query's first window is dropped")
 	}
 }

@@ -83,6 +83,8 @@ func (w *rule) judgeEvent(now node.Now, e *gateway.Event) int {
 		e.Gap, e.GapFrom = gateway.Unanswered, e.Answer.End
 	}
 	switch {
+	case e.Table == nil && w.overLimit:
+		w.judgeOverLimit(now, e)
 	case e.Table == nil:
 		w.judge(now, e, w.ruler.converter.Answer(e))
 	case w.admits(e):
@@ -119,6 +121,7 @@ func (r *Ruler) readFrom(w *rule) (events []gateway.Event, through mark) {
 	if w.retiredMS != 0 {
 		return nil, through
 	}
+	queries := 0
 	r.env.Gateway(func(now node.Now, g *gateway.Gateway) {
 		if w.subscriber == nil {
 			w.subscriber, _ = g.Subscribe(now, r.subscriptionOf(w)) // If the gateway is full, the next tick tries again.
@@ -126,9 +129,10 @@ func (r *Ruler) readFrom(w *rule) (events []gateway.Event, through mark) {
 		if w.subscriber != nil {
 			events = r.events[:w.subscriber.Read(r.events[:w.eventsPerRead()])]
 			offset := w.subscriber.Offset(now)
-			through = mark{offset.After, offset.Key}
+			through, queries = mark{offset.After, offset.Key}, w.subscriber.Queries()
 		}
 	})
+	w.follows(queries)
 	return events, through
 }
 

@@ -39,7 +39,9 @@ type rule struct {
 	outages  outages
 
 	selected  map[string]selection // by query
+	queries   int                  // that its subscriber follows
 	overLimit bool
+	standIn   string // the query that lacks data for all that the rule has no room for
 	sending
 
 	subscriber *gateway.Subscriber

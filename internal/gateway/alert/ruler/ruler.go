@@ -70,7 +70,7 @@ type Config struct {
 	Shelf   store.Store // on the gateway's own disk; may be nil
 	Usual   UsualReader
 	Ask     Asker // may be nil
-	// MatchesOf returns how many segments a token's rules may match, or 0 for no limit of its own. It may be nil.
+	// MatchesOf returns how many queries and segments a token's rules may match, or 0 for no limit of its own. It may be nil.
 	MatchesOf func(owner string) int
 	// Reach asks a webhook for any reply at all. It is called in the background, and may be nil.
 	Reach func(url string) error

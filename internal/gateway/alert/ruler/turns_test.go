@@ -89,3 +89,19 @@ func TestALargeTableIsJudgedAlikeOnOneCoreAndOnMany(t *testing.T) {
 		t.Errorf("the receiver hears %v", slices.Collect(maps.Keys(results)))
 	}
 }
+
+func TestRulesThatComeToMatchTooManyQueriesKeepNoStatesForThem(t *testing.T) {
+	w := newWorld(t, numbered(50)...)
+	owner := w.startOwner()
+	owner.ruler.MatchesOf = func(string) int { return 60 }
+	w.addRule("first", api.Rule{})
+	w.addRule("second", api.Rule{})
+	w.Run(time.Minute)
+	second, _ := owner.ruler.Alert("second")
+	if n := w.expect("NoData firing")[0]; n.Labels["rule"] != "second" || *second.Matches != (api.Matches{NoData: 1}) {
+		t.Errorf("got %+v, with %+v", n, second.Matches)
+	}
+	w.put(control.RulePrefix+"first", nil)
+	w.Run(time.Minute)
+	w.expect("NoData resolved")
+}
