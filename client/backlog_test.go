@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/mockserver"
@@ -107,5 +110,53 @@ func TestASenderThatHoldsTooMuchGivesUpTheOldest(t *testing.T) {
 	}
 	if len(givenUp) != 2 || <-givenUp != 0 || <-givenUp != 1 {
 		t.Error("the first two were not the ones")
+	}
+}
+
+func TestSettledReadingsDoNotCrowdOutTheUnsettledOnesOfTheirCalls(t *testing.T) {
+	const calls, each = 20, 100
+	var ready atomic.Bool
+	station := startLateStation(t, func(r client.Reading) client.ReadingStatus {
+		if r.Vehicle == 0 && !ready.Load() {
+			return client.Unknown
+		}
+		return reading.SavedAfter(reading.Second(1 + r.Vehicle))
+	})
+	sender := connectedSender(t, client.SendOptions{MaxHeld: 3 * each, ReportGrace: true}, station)
+	results := make(chan []client.ReadingStatus, calls)
+	for range calls {
+		readings := readingsAged(each, time.Minute)
+		for i := range readings {
+			readings[i].Vehicle = uint64(each - 1 - i)
+		}
+		// The acks come in order, so the submission's has been taken once the next reading's has.
+		sender.Submit(readings, func(statuses []client.ReadingStatus) { results <- statuses })
+		if _, err := sender.Send(t.Context(), readings[:1]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	ready.Store(true)
+	for call := range calls {
+		for i, status := range <-results {
+			if status != reading.SavedAfter(reading.Second(each-i)) {
+				t.Fatalf("reading %d of call %d is %v, of the age %d", i, call, status, status.Age())
+			}
+		}
+	}
+}
+
+func TestASenderLetsGoOfACallsReadingsOnceMostAreSettled(t *testing.T) {
+	station := startLateStation(t, func(r client.Reading) client.ReadingStatus {
+		return []client.ReadingStatus{client.Unknown, client.Saved}[min(r.Vehicle, 1)]
+	})
+	readings := readingsAged(100, time.Minute)
+	readings[50].Vehicle = 0
+	kept := weak.Make(&readings[0])
+	connectedSender(t, client.SendOptions{}, station).Submit(readings, func([]client.ReadingStatus) {})
+	for began := time.Now(); kept.Value() != nil; runtime.GC() {
+		if time.Since(began) > time.Minute {
+			t.Fatal("one unsettled reading keeps the whole call in memory")
+		}
+		time.Sleep(10 * time.Millisecond)
 	}
 }

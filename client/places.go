@@ -45,7 +45,7 @@ var scratchPool = sync.Pool{New: func() any { return new([]int32) }}
 
 // divide makes attempts from some of a submission's readings. Each attempt is for one route, and
 // has either only live readings or only backlog. The live attempts come first.
-func (s *Sender) divide(sub *submission, indexes []int32, liveFrom int64) (shares []share) {
+func (s *Sender) divide(sub *submission, from stock, indexes []int32, liveFrom int64) (shares []share) {
 	p := s.places.Load()
 	if p == nil {
 		p = &places{routes: []*route{s.own}}
@@ -57,7 +57,7 @@ func (s *Sender) divide(sub *submission, indexes []int32, liveFrom int64) (share
 	*scratch = append((*scratch)[:0], make([]int32, len(indexes)+2*len(p.routes))...)
 	buckets, ends := (*scratch)[:len(indexes)], (*scratch)[len(indexes):]
 	for j, i := range indexes {
-		r := &sub.readings[i]
+		r := &from.readings[i]
 		bucket := p.routeAt(r.Position)
 		if r.Time < liveFrom {
 			bucket += routes
@@ -85,7 +85,7 @@ func (s *Sender) divide(sub *submission, indexes []int32, liveFrom int64) (share
 	start := int32(0)
 	for bucket, end := range ends {
 		for batch := range slices.Chunk(sorted[start:end], MaxBatch) {
-			shares = append(shares, share{p.routes[int32(bucket)%routes], newAttempt(sub, batch)})
+			shares = append(shares, share{p.routes[int32(bucket)%routes], newAttempt(sub, from, batch)})
 		}
 		start = end
 	}

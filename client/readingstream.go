@@ -50,6 +50,7 @@ type SendOptions struct {
 	Grace time.Duration
 	// MaxHeld is how many readings from Submit may be unsettled. Beyond it, the oldest calls are settled as they stand.
 	// The default is 2^23, which is about 300 MB with the caller's own readings. Send has no such limit, since its caller waits.
+	// A settled reading does not count. Only its status is kept until its call is settled, and there may be 32 times as many of those.
 	MaxHeld int
 	// GiveUpAfter, if set, is how long readings may stay unsettled before they are sent no more.
 	GiveUpAfter time.Duration

@@ -31,10 +31,18 @@ const (
 	mostSilences = 3
 )
 
+// A stock is the readings from which attempts are made: at first the caller's, and once most of those are settled, a copy of some of the rest.
+// So a few unsettled readings do not keep a whole call in memory.
+type stock struct {
+	readings []Reading
+	inCall   []int32 // of a copy, each reading's index among the caller's
+}
+
 // An attempt is one batch of a submission's readings. It is sent once, and to a second station if the first falls silent.
 type attempt struct {
 	*submission
-	indexes        []int32 // of its readings, among the submission's
+	stock
+	indexes        []int32 // of its readings, in the stock
 	oldest, newest int64   // of its readings' times
 	priority       int64   // among waiting attempts; the lowest goes first
 
@@ -49,10 +57,32 @@ type attempt struct {
 	ended  bool
 }
 
-func newAttempt(sub *submission, indexes []int32) *attempt {
-	a := &attempt{submission: sub}
+func newAttempt(sub *submission, from stock, indexes []int32) *attempt {
+	a := &attempt{submission: sub, stock: from}
 	a.narrow(indexes)
 	return a
+}
+
+func (s stock) indexInCall(i int32) int32 {
+	if s.inCall == nil {
+		return i
+	}
+	return s.inCall[i]
+}
+
+// status returns the place for the status of one of the stock's readings.
+func (a *attempt) status(i int32) *ReadingStatus { return &a.statuses[a.indexInCall(i)] }
+
+// followedBy returns a new attempt for some of a's readings.
+func (a *attempt) followedBy(indexes []int32) *attempt {
+	if 2*a.open > len(a.statuses) {
+		return newAttempt(a.submission, a.stock, indexes)
+	}
+	few := stock{make([]Reading, len(indexes)), make([]int32, len(indexes))}
+	for j, i := range indexes {
+		few.readings[j], few.inCall[j] = a.readings[i], a.indexInCall(i)
+	}
+	return newAttempt(a.submission, few, firstIndexes(len(indexes)))
 }
 
 // narrow sets the readings of an attempt that has not been sent.
@@ -82,9 +112,10 @@ const certain = 3 // a final status
 // record takes the statuses of one ack, and returns how many readings they gave a final status, and how many are without one.
 func (a *attempt) record(statuses []ReadingStatus) (learnt, open int) {
 	for j, i := range a.indexes {
-		was, is := certainty(a.statuses[i]), certainty(statuses[j])
-		if is > was || statuses[j] == Early && a.statuses[i] == Unknown && a.isSurelyEarly(i) {
-			a.statuses[i] = statuses[j]
+		status := a.status(i)
+		was, is := certainty(*status), certainty(statuses[j])
+		if is > was || statuses[j] == Early && *status == Unknown && a.isSurelyEarly(i) {
+			*status = statuses[j]
 		}
 		switch {
 		case was == certain:
@@ -252,23 +283,25 @@ func (r *route) acknowledged(a *attempt, link *stationLink, statuses []ReadingSt
 	}
 	learnt, open := a.record(statuses)
 	r.budget.earn(now, learnt, charged)
+	r.release(a.submission, learnt)
 	if open > 0 && a.copies > 0 {
 		return
 	}
 	a.ended = true
 	a.unacked = slices.DeleteFunc(a.unacked, func(other *attempt) bool { return other == a })
 	if open > 0 {
-		r.retry(now, a, link, broken)
+		resent := r.retry(now, a, link, broken)
+		r.release(a.submission, open-resent)
 	}
 	r.finish(a.submission)
 }
 
 // retry starts the next attempts, after an ack from link has left some readings without a final status. Unknown readings are always sent
 // again. Shed ones are sent again while late_s lets them be saved, or once at another station if a whole live batch was shed. broken says
-// that the connection broke before the ack.
-func (r *route) retry(now time.Time, a *attempt, link *stationLink, broken bool) {
+// that the connection broke before the ack. It returns how many readings are sent again.
+func (r *route) retry(now time.Time, a *attempt, link *stationLink, broken bool) (resent int) {
 	with := func(status ReadingStatus, from int64) *attempt {
-		next := newAttempt(a.submission, slices.DeleteFunc(slices.Clone(a.indexes), func(i int32) bool { return a.statuses[i] != status || a.readings[i].Time < from }))
+		next := a.followedBy(slices.DeleteFunc(slices.Clone(a.indexes), func(i int32) bool { return *a.status(i) != status || a.readings[i].Time < from }))
 		next.tries = a.tries + 1
 		if !r.staysAtWriter(now, next, link) {
 			next.notAt, next.scouts = link, next.tries >= mostAvoided
@@ -282,25 +315,28 @@ func (r *route) retry(now time.Time, a *attempt, link *stationLink, broken bool)
 		if !hasty {
 			r.pause(now, next)
 		}
+		resent = len(next.indexes)
 		r.start(now, next)
 	}
 	// A station that sheds a whole batch has a trouble of its own, such as a full uplink, so the batch gets one more chance at once.
 	if other := r.pick(now, link); hasty && a.tries == 0 && other != nil && other != link {
 		if next := with(Shed, math.MinInt64); len(next.indexes) == len(a.indexes) && r.afford(now, len(next.indexes), false) && r.write(now, next, other) {
 			a.attempts++
-			return
+			return len(next.indexes)
 		}
 	}
 	if r.times.Late() == 0 {
-		return
+		return resent
 	}
 	if next := with(Shed, r.savableFrom(now)); len(next.indexes) > 0 {
 		if !link.window.takesMost() {
 			link.window.closedUntil = now.Add(firstPause)
 		}
 		r.pause(now, next)
+		resent += len(next.indexes)
 		r.start(now, next)
 	}
+	return resent
 }
 
 // pause sets when a resend may go, by exponential backoff with jitter. The pause is kept short for readings that are live, or will soon be

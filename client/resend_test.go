@@ -22,8 +22,8 @@ func TestALiveReadingIsNotPutOffForLongHoweverOftenItHasFailed(t *testing.T) {
 	s := idleRoute()
 	s.times = schedule.New(30_000, 0, 0)
 	now := time.Now()
-	sub := &submission{readings: []Reading{{Time: now.UnixMilli()}}, statuses: []ReadingStatus{Unknown}, settled: func([]ReadingStatus) {}}
-	a := newAttempt(sub, []int32{0})
+	sub := &submission{statuses: []ReadingStatus{Unknown}, settled: func([]ReadingStatus) {}}
+	a := newAttempt(sub, stock{readings: []Reading{{Time: now.UnixMilli()}}}, []int32{0})
 	a.tries = 8
 	s.retry(now, a, nil, false)
 	if pause := s.waiting.attempts[0].notBefore.Sub(now); pause > time.Second {
@@ -35,7 +35,7 @@ func TestAResendDoesNotWaitBehindALaterBacklog(t *testing.T) {
 	s := idleRoute()
 	now := time.Now()
 	old := func(began time.Time, status ReadingStatus) *attempt {
-		return newAttempt(&submission{readings: []Reading{{}}, statuses: []ReadingStatus{status}, settled: func([]ReadingStatus) {}, began: began}, []int32{0})
+		return newAttempt(&submission{statuses: []ReadingStatus{status}, settled: func([]ReadingStatus) {}, began: began}, stock{readings: []Reading{{}}}, []int32{0})
 	}
 	for range 3 {
 		s.start(now, old(now, Shed))
@@ -65,7 +65,7 @@ func TestAResendDoesNotWaitBehindTheRestOfItsOwnSubmission(t *testing.T) {
 func TestEarlyReplacesUnknownOnlyAfterAMinuteIfTheReadingSeemsTimely(t *testing.T) {
 	for ago, want := range map[time.Duration]ReadingStatus{0: Unknown, 61 * time.Second: Early} {
 		began := time.Now().Add(-ago)
-		a := newAttempt(&submission{readings: []Reading{{Time: began.UnixMilli()}}, statuses: []ReadingStatus{Unknown}, began: began}, []int32{0})
+		a := newAttempt(&submission{statuses: []ReadingStatus{Unknown}, began: began}, stock{readings: []Reading{{Time: began.UnixMilli()}}}, []int32{0})
 		a.record([]ReadingStatus{Early})
 		if a.statuses[0] != want {
 			t.Errorf("after %v it is %v", ago, a.statuses[0])

@@ -39,7 +39,8 @@ type Sender struct {
 	times        schedule.Schedule // the city's, as far as stations have told of them
 	askedAt      time.Time         // when a station was last asked for the schedule
 	held         list.List         // the unsettled submissions of Submit, oldest first
-	heldReadings int
+	heldReadings int               // of those, the unsettled readings
+	heldStatuses int               // and all the readings
 	resent       uint64
 	cause        error    // of the last failure to reach a station
 	fatal        error    // why nothing more can be sent
@@ -49,8 +50,8 @@ type Sender struct {
 // A submission is the readings of one call of Send or Submit. It is divided into attempts (resend.go), which each go by a route (route.go).
 // It is settled, and its caller told the statuses, when the last attempt has ended or when it is abandoned.
 type submission struct {
-	readings []Reading
 	statuses []ReadingStatus
+	open     int                   // how many readings may still be sent
 	settled  func([]ReadingStatus) // nil once it has been called
 	began    time.Time
 	attempts int // that are waiting or under way
@@ -130,9 +131,9 @@ func (s *Sender) submit(readings []Reading, bounded bool, settled func([]Reading
 	from := s.liveFrom(now)
 	s.noteGiven(now, len(readings))
 	s.unlock()
-	sub := &submission{readings: readings, statuses: slices.Repeat([]ReadingStatus{Shed}, len(readings)), settled: settled, began: now, attempts: 1}
+	sub := &submission{statuses: slices.Repeat([]ReadingStatus{Shed}, len(readings)), open: len(readings), settled: settled, began: now, attempts: 1}
 	wasRouting := s.places.Load() != nil
-	shares := s.divide(sub, firstIndexes(len(readings)), from)
+	shares := s.divide(sub, stock{readings: readings}, firstIndexes(len(readings)), from)
 	s.lock()
 	defer s.unlock()
 	if bounded {
@@ -163,13 +164,25 @@ func (s *Sender) withHeadings(readings []Reading, now time.Time) []Reading {
 	return filled
 }
 
+// statusesPerHeld bounds the statuses that wait for the last readings of their calls, as a multiple of MaxHeld.
+const statusesPerHeld = 32
+
 // hold counts a submission against MaxHeld, and gives up the oldest to make room for it.
 func (s *Sender) hold(sub *submission) {
-	for s.held.Len() > 0 && s.heldReadings+len(sub.readings) > s.options.MaxHeld {
+	sub.held = s.held.PushBack(sub)
+	s.heldReadings += sub.open
+	s.heldStatuses += len(sub.statuses)
+	for s.held.Len() > 1 && max(s.heldReadings, s.heldStatuses/statusesPerHeld) > s.options.MaxHeld {
 		s.abandon(s.held.Front().Value.(*submission))
 	}
-	sub.held = s.held.PushBack(sub)
-	s.heldReadings += len(sub.readings)
+}
+
+// release notes that some readings of a submission will not be sent again.
+func (s *Sender) release(sub *submission, readings int) {
+	sub.open -= readings
+	if sub.held != nil && sub.settled != nil {
+		s.heldReadings -= readings
+	}
 }
 
 // firstIndexes returns 0, 1, 2 and so on, which must not be changed.
@@ -209,7 +222,8 @@ func (s *Sender) settle(sub *submission) {
 		sub.settled = nil
 		if sub.held != nil {
 			s.held.Remove(sub.held)
-			s.heldReadings -= len(sub.readings)
+			s.heldReadings -= sub.open
+			s.heldStatuses -= len(sub.statuses)
 		}
 		s.after = append(s.after, func() { settled(sub.statuses) })
 	}
@@ -228,8 +242,9 @@ func (s *Sender) abandon(sub *submission) {
 }
 
 // Connect dials now, so that the first readings need not wait for it. It fails if no station can be reached.
+// Once one is connected, it waits for the others only briefly, since they may stay silent.
 func (s *Sender) Connect(ctx context.Context) error {
-	for {
+	for began := time.Now(); ; {
 		s.lock()
 		connected := s.own.pick(time.Now(), nil) != nil
 		dialling := slices.ContainsFunc(s.own.links, func(l *stationLink) bool { return l.dialling })
@@ -239,7 +254,7 @@ func (s *Sender) Connect(ctx context.Context) error {
 		switch {
 		case failed:
 			return err
-		case connected && !dialling:
+		case connected && (!dialling || time.Since(began) > dialPatience):
 			return nil
 		}
 		select {

@@ -312,3 +312,15 @@ func TestEarlySettlesAReadingWithAWrongDateThatWasUnknown(t *testing.T) {
 		t.Errorf("got %v, %v", statuses, err)
 	}
 }
+
+func TestConnectDoesNotWaitForASilentStation(t *testing.T) {
+	t.Parallel()
+	silent := mockserver.Start(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
+	t.Cleanup(silent.Close)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	sender := startSender(t, client.SendOptions{Token: stationToken, Timeout: 5 * time.Second}, silent.URL, startStation(t, always(client.Saved)).url)
+	if err := sender.Connect(ctx); err != nil {
+		t.Error(err)
+	}
+}

@@ -174,7 +174,7 @@ func (s *Sender) beginRouting() {
 			s.own.waiting.add(a)
 			continue
 		}
-		for _, share := range s.divide(a.submission, a.indexes, s.liveFrom(now)) {
+		for _, share := range s.divide(a.submission, a.stock, a.indexes, s.liveFrom(now)) {
 			share.route.start(now, share.attempt)
 		}
 		s.finish(a.submission)

@@ -28,7 +28,7 @@ func TestEverythingKilledUnderLoadComesBackWithExactCounts(t *testing.T) {
 	}
 	sender := load.NewSender(target, client.SendOptions{Token: tc.Token})
 	defer sender.Close()
-	check(t, sender.Connect(nil))
+	check(t, sender.Connect(t.Context(), nil))
 	first := soon()
 	var sending sync.WaitGroup
 	defer sending.Wait()

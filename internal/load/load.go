@@ -96,7 +96,7 @@ func Dial(ctx context.Context, options client.Options) (*Sender, error) {
 		return nil, err
 	}
 	s := NewSender(target, client.SendOptions{Token: options.Token, TLS: options.TLS, NoRouting: true, MaxHeld: max(maxHeld/len(target.URLs), 1<<19)})
-	if err := s.Connect(nil); err != nil {
+	if err := s.Connect(ctx, nil); err != nil {
 		s.Close()
 		return nil, err
 	}
@@ -140,7 +140,7 @@ func (s *Sender) City() *city.City { return s.target.City }
 
 // Connect dials for some stations (nil for all), so that the first readings do not wait for that.
 // It fails only if none of them has a station to send to.
-func (s *Sender) Connect(stations []int) error {
+func (s *Sender) Connect(ctx context.Context, stations []int) error {
 	var reached atomic.Bool
 	var failure atomic.Pointer[error]
 	var dialling sync.WaitGroup
@@ -148,7 +148,7 @@ func (s *Sender) Connect(stations []int) error {
 	for _, i := range s.orAll(stations) {
 		if sender := s.feeds[i].sender; sender != nil {
 			dialling.Go(func() {
-				if err := sender.Connect(context.Background()); err != nil {
+				if err := sender.Connect(ctx); err != nil {
 					failure.Store(&err)
 				} else {
 					reached.Store(true)

@@ -89,7 +89,7 @@ func (f *fake) run(t *testing.T, down ...int) Totals {
 	}
 	s := NewSender(NewTarget(c, urls), client.SendOptions{Timeout: time.Minute})
 	defer s.Close()
-	if err := s.Connect(nil); err != nil {
+	if err := s.Connect(t.Context(), nil); err != nil {
 		t.Fatal(err)
 	}
 	first := reading.SecondOf(time.Now().UnixMilli()) + 1

@@ -362,6 +362,19 @@ def test_a_sender_that_holds_too_much_gives_up_the_oldest(station):
     assert [o.result().statuses for o in outcomes[1:]] == [["saved"], ["saved"]]
 
 
+def test_settled_readings_do_not_crowd_out_the_unsettled_ones_of_their_calls(station):
+    ready = threading.Event()
+    only = station(lambda r: "unknown" if r["vehicle"].endswith("00") and not ready.is_set() else "saved", graces="500, 600500")
+    with sender(only, max_held=300) as s:
+        outcomes = []
+        for first in range(100, 700, 100):
+            outcomes.append(s.submit([reading(n) for n in range(first, first + 100)]))
+            while not any(len(batch) < 100 and any(r["vehicle"] == str(first) for r in batch) for batch in list(only.got)):  # until it is resent
+                time.sleep(0.01)
+        ready.set()
+    assert [o.result().counts for o in outcomes] == [{"saved": 100}] * 6
+
+
 def test_single_readings_share_requests_and_none_waits_for_another(station, monkeypatch):
     monkeypatch.setattr(gridline.sender, "_GATHER_S", 1)
     stuck = threading.Event()

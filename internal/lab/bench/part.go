@@ -52,7 +52,7 @@ func (p *Runner) Prepare(ctx context.Context) (err error) {
 		p.stations = append(p.stations, i)
 	}
 	p.sender = load.NewSender(p.Target, client.SendOptions{Token: p.Cluster.Token, TLS: p.Cluster.TLS, NoRetryBudget: p.Profile.NoRetryBudget, NoRouting: !p.Profile.Routed})
-	if err := p.sender.Connect(p.stations); err != nil {
+	if err := p.sender.Connect(ctx, p.stations); err != nil {
 		return err
 	}
 	if err := p.connectFleet(ctx); err != nil {

@@ -56,7 +56,7 @@ func newVehicles(t *workload) (v *vehicles, err error) {
 	if v.resender, err = client.NewSender(urls, options); err != nil {
 		return nil, err
 	}
-	return v, v.sender.Connect(nil)
+	return v, v.sender.Connect(context.Background(), nil)
 }
 
 func (v *vehicles) drive() {

@@ -122,7 +122,7 @@ func (c *Cluster) MustBeComplete(a api.Answer) {
 // Send sends traffic until CheckAnswers is called, and records its acks.
 func (c *Cluster) Send(source load.Source) {
 	c.sender = load.NewSender(c.Target, client.SendOptions{Token: c.ClientOptions().Token})
-	Check(c.t, c.sender.Connect(nil))
+	Check(c.t, c.sender.Connect(c.t.Context(), nil))
 	ctx, stop := context.WithCancel(c.t.Context())
 	var sending sync.WaitGroup
 	sending.Go(func() {

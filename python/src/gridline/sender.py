@@ -30,6 +30,7 @@ Status = Literal["saved", "late", "early", "invalid", "unknown", "expired", "she
 
 _BATCH = 4096
 _GATHER_S = 0.02  # small submissions wait so long for others, since a request costs far more than its readings
+_STATUSES_PER_HELD = 16  # bounds the statuses that wait for the last readings of their calls, as a multiple of max_held
 _ACK_TIMEOUT_S = 10
 _AVOID_S = 10  # how long a station that failed is passed over
 _OLD_SILENCES = 3  # readings that are not live wait for so many periods of silence
@@ -140,6 +141,7 @@ class _Submission:
     readings: Encoded = field(default_factory=Encoded)
     calls: list[tuple[range, concurrent.futures.Future[Outcome]]] = field(default_factory=list)  # that have no result yet
     outcome: Outcome = field(default_factory=lambda: Outcome([]))
+    held: int = 0  # how many of its readings count against max_held
 
     def add(self, readings: Encoded) -> concurrent.futures.Future[Outcome]:
         first = len(self.readings.texts)
@@ -230,8 +232,8 @@ class Sender:
         self._grace_s, self._late_s = grace_s, late_s or 0
         self._knows_late, self._warned, self._advised_s = late_s is not None, False, 0
         self._silence_s, self._horizon_s, self._give_up_s = silence_s, horizon_s, give_up_s
-        self._held: dict[asyncio.Future[None], int] = {}  # the size of each submission, oldest first, by what gives it up
-        self._room = max_held
+        self._held: dict[_Submission, asyncio.Future[None]] = {}  # what gives each up, oldest first
+        self._room, self._room_for_statuses = max_held, _STATUSES_PER_HELD * max_held
         self._most_gathered = min(_BATCH, max_held // 100)  # They are given up together.
         self._gathering = threading.Lock()
         self._gathered = _Submission()
@@ -317,7 +319,7 @@ class Sender:
         tasks = [asyncio.create_task(self._settle(batch)) for batch in batches]
         began, settled, crowded_out = time.monotonic(), asyncio.gather(*tasks), self._loop.create_future()
         if bounded:
-            self._hold(crowded_out, len(ends))
+            self._hold(submission, crowded_out)
         try:
             # The limit changes if a station tells of late_s meanwhile.
             while not settled.done() and not crowded_out.done() and (left := began + self._patience_s() - time.monotonic()) > 0:
@@ -333,20 +335,34 @@ class Sender:
                 if result.set_running_or_notify_cancel():
                     result.set_exception(error)
         finally:
-            self._room += self._held.pop(crowded_out, 0)
+            self._let_go(submission)
             await _cancel([*tasks, settled])
         if old:
             too_late = [ends[i] for i in old if submission.outcome.statuses[i] in ("late", "expired")]
             self._advise(sealed + self._grace_s - min(too_late, default=math.inf))
         submission.report(unsettled_too=True)
 
-    def _hold(self, crowded_out: asyncio.Future[None], readings: int) -> None:
-        while self._held and self._room < readings:
-            oldest = next(iter(self._held))
-            self._room += self._held.pop(oldest)
-            oldest.set_result(None)
-        self._held[crowded_out] = readings
-        self._room -= readings
+    def _hold(self, submission: _Submission, crowded_out: asyncio.Future[None]) -> None:
+        submission.held = len(submission.readings.ends)
+        self._room, self._room_for_statuses = self._room - submission.held, self._room_for_statuses - submission.held
+        while self._held and min(self._room, self._room_for_statuses) < 0:
+            oldest, give_up = next(iter(self._held.items()))
+            self._let_go(oldest)
+            give_up.set_result(None)
+        self._held[submission] = crowded_out
+
+    def _let_go(self, submission: _Submission) -> None:
+        if self._held.pop(submission, None) is not None:
+            self._room, self._room_for_statuses = self._room + submission.held, self._room_for_statuses + len(submission.readings.ends)
+
+    def _narrow(self, batch: _Batch, left: list[int]) -> None:
+        """Leaves a batch only some of its readings. The others will not be sent again, so they are held no longer."""
+        submission, done = batch.submission, len(batch.indexes) - len(left)
+        if submission in self._held:
+            submission.held, self._room = submission.held - done, self._room + done
+            for i in set(batch.indexes).difference(left) if submission.held else ():
+                submission.readings.texts[i] = b""
+        batch.indexes = left
 
     def _patience_s(self) -> float:
         late_s = self._late_s if self._knows_late else _LONGEST_LATE_S
@@ -440,7 +456,7 @@ class Sender:
                 # One station may be overloaded by itself, so live readings that it shed get one more chance.
                 again = {"unknown", "shed"} if live and not batch.resend and len(self._stations) > 1 else {"unknown"}
                 statuses = batch.outcome.statuses
-                batch.indexes = [i for i in batch.indexes if statuses[i] in _CERTAINTY and (statuses[i] in again or self._is_worth_resending(batch, i))]
+                self._narrow(batch, [i for i in batch.indexes if statuses[i] in _CERTAINTY and (statuses[i] in again or self._is_worth_resending(batch, i))])
                 batch.resend = True
             if not batch.indexes:
                 return
@@ -448,7 +464,7 @@ class Sender:
                 longest = _LONGEST_LIVE_PAUSE_S if live or self._is_nearly_late(batch) else _LONGEST_PAUSE_S
                 await asyncio.sleep(min(_FIRST_PAUSE_S * 2 ** min(failures - 1, 8), longest) * random.uniform(0.5, 1))
             while taken and not self._budget.spend(len(batch.indexes)):
-                batch.indexes = [i for i in batch.indexes if self._is_worth_resending(batch, i)]  # that one more chance was now or never
+                self._narrow(batch, [i for i in batch.indexes if self._is_worth_resending(batch, i)])  # that one more chance was now or never
                 if not batch.indexes:
                     return
                 await asyncio.sleep(0.05)
