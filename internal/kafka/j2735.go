@@ -131,20 +131,36 @@ func (c *coreData) convertUnits() {
 	c.Speed, c.Heading = divide(c.Speed, 50), divide(c.Heading, 80)
 }
 
-// timeOf finds the minute to which a vehicle's secMark belongs: the one that puts it from 55 s before the message
-// was recorded to 5 s after. Copies that were heard by several roadside units so get the same time, and count once.
+// timeOf finds the minute to which a vehicle's secMark belongs. Copies that were heard by several roadside units must get the same time, or
+// they would count twice. So a clock is believed only if it comes near to the secMark: first the unit's, which still holds for a log that
+// is sent hours later, and then the ODE's. A message that has only the ODE's time is taken to be less than 55 s old.
 func (m *odeMessage) timeOf(secMark *int64) (int64, error) {
-	const minute, ahead = 60_000, 5_000
+	const minute, ahead, near = 60_000, 5_000, 15_000
 	if secMark == nil || *secMark < 0 || *secMark >= minute {
 		return 0, errors.New("secMark: unavailable")
 	}
-	text, _, _ := strings.Cut(cmp.Or(m.Metadata.GeneratedAt, m.Metadata.ReceivedAt), "[") // as in 12:58:27.755Z[UTC]
-	recorded, err := time.Parse(time.RFC3339, text)
+	lastUpTo := func(millis int64) int64 { return millis - (millis-*secMark)%minute }
+	received, err := parseODETime(m.Metadata.ReceivedAt)
+	if m.Metadata.GeneratedAt == "" {
+		return lastUpTo(received + ahead), err
+	}
+	heard, err := parseODETime(m.Metadata.GeneratedAt)
+	if t := lastUpTo(heard + near); err != nil || t >= heard-near {
+		return t, err
+	}
+	if t := lastUpTo(received + ahead); t >= received-near && heard-minute < t && t < heard+minute {
+		return t, nil
+	}
+	return 0, errors.New("secMark: it is far from both recordGeneratedAt and odeReceivedAt, so its minute is unknown; check the roadside unit's clock")
+}
+
+func parseODETime(text string) (millis int64, _ error) {
+	text, _, _ = strings.Cut(text, "[") // as in 12:58:27.755Z[UTC]
+	t, err := time.Parse(time.RFC3339, text)
 	if err != nil {
 		return 0, fmt.Errorf("metadata: %w", err)
 	}
-	latest := recorded.UnixMilli() + ahead
-	return latest - (latest-*secMark)%minute, nil
+	return t.UnixMilli(), nil
 }
 
 // class reads the vehicle's type in the Highway Performance Monitoring System, or else its BasicVehicleClass.

@@ -38,6 +38,19 @@ func TestBothLayoutsOfASafetyMessageGiveTheSameReading(t *testing.T) {
 	}
 }
 
+func TestAUnitsWrongClockNeverMovesAMessageToAnotherMinute(t *testing.T) {
+	sent := time.Date(2027, 3, 1, 8, 14, 59, 900e6, time.UTC)
+	for _, delay := range []time.Duration{0, 3 * time.Hour} {
+		for off := -44 * time.Second; off <= 44*time.Second; off += time.Second {
+			got, problems := DecodeODE([]byte(strings.NewReplacer(
+				`At": ""`, `At": "`+sent.Add(off).Format(time.RFC3339Nano)+`"`, "2027-03-01T08:14:59.950Z", sent.Add(delay).Format(time.RFC3339Nano)).Replace(inUnits)))
+			if canTell := delay == 0 || off.Abs() <= 15*time.Second; canTell && (len(got) != 1 || got[0].Time != sent.UnixMilli()) || !canTell && len(got) > 0 {
+				t.Errorf("with a clock that is off by %v, and a delay of %v: %+v, %v", off, delay, got, problems)
+			}
+		}
+	}
+}
+
 func TestWhatIsUnavailableIsNeverTakenForAValue(t *testing.T) {
 	for _, c := range []struct{ message, old, new, problem string }{
 		{inUnits, "13.88", "null", "speed"},
