@@ -31,14 +31,15 @@ func (c *exportCommand) toKafka(ctx context.Context) error {
 		return err
 	}
 	done := showWaiting("Reading where the topic ends")
-	latest, since, err := sink.Latest(ctx, created)
+	latest, dueAfter, err := sink.Latest(ctx, created, answeredWithin)
 	done()
 	if err != nil {
 		return fmt.Errorf("--topic %s: %w", c.Topic, err)
 	}
-	if !since.IsZero() {
-		c.After, c.dueAfterMS = flags.Moment{}, since.Add(-answeredWithin).UnixMilli()
+	if !dueAfter.IsZero() {
+		c.After, c.dueAfterMS = flags.Moment{}, dueAfter.UnixMilli()
 	}
+	sink.FitBatches(ctx)
 	progress, written := export.ProgressAfter(slices.Collect(maps.Values(latest))), 0
 	err = c.each(ctx, progress.LastEndMS, func(answers []api.Answer) error {
 		const patience = 10 * time.Second

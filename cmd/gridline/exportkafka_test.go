@@ -1,14 +1,24 @@
 package main
 
 import (
+	"bytes"
+	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/kafka"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/known"
 )
 
 func (b *broker) tryExport(t *testing.T) {
@@ -55,5 +65,119 @@ func (b *broker) tryExport(t *testing.T) {
 		running := r.Command(export)
 		readUntil(later.FirstEndMS + 2000*(turn+1))
 		crash(running)
+	}
+}
+
+func (b *broker) newSink(topic string) *kafka.Sink {
+	sink := must(kafka.NewSink([]string{b.open}, topic, nil))
+	b.t.Cleanup(sink.Close)
+	return sink
+}
+
+// writeAnswers writes an answer for each of some seconds that end some time ago, dated as an export would have.
+func (b *broker) writeAnswers(topic string, partition int32, query string, seconds, perSecond int, ago time.Duration) {
+	producer := must(kgo.NewClient(kgo.SeedBrokers(b.open), kgo.RecordPartitioner(kgo.ManualPartitioner())))
+	defer producer.Close()
+	var records []*kgo.Record
+	for at := time.Now().Add(-ago - time.Duration(seconds)*time.Second); len(records) < seconds*perSecond; at = at.Add(time.Second / time.Duration(perSecond)) {
+		value := must(json.Marshal(api.Answer{Query: query, EndMS: at.UnixMilli()}))
+		records = append(records, &kgo.Record{Topic: topic, Partition: partition, Key: []byte(query), Value: value, Timestamp: at})
+	}
+	check(b.t, producer.ProduceSync(b.t.Context(), records...).FirstErr())
+}
+
+func TestAKafkaExportFitsItsTopicAndFindsWhereThatEnds(t *testing.T) {
+	t.Parallel()
+	b := startBroker(t)
+	t.Run("a deleted query's windows are not due again", func(t *testing.T) {
+		b.createTopic("uneven", 2)
+		b.writeAnswers("uneven", 0, "deleted", 20, 1, time.Minute)
+		b.writeAnswers("uneven", 0, "busy", 60, 200, 0)
+		b.writeAnswers("uneven", 1, "quiet", 120, 1, 0)
+		latest, dueAfter, err := b.newSink("uneven").Latest(t.Context(), map[string]int64{"busy": 0, "quiet": 0}, 10*time.Second)
+		check(t, err)
+		if _, found := latest["deleted"]; !found && dueAfter.UnixMilli() < latest["busy"].EndMS-62_000 || dueAfter.UnixMilli() > latest["busy"].EndMS-9000 {
+			t.Errorf("it finds %v, and all others are due after %v", latest, dueAfter.UnixMilli())
+		}
+	})
+	t.Run("a tombstone hides no answer", func(t *testing.T) {
+		b.createTopic("tidied", 1)
+		b.writeAnswers("tidied", 0, "roads", 3, 1, 0)
+		check(t, b.ProduceSync(t.Context(), &kgo.Record{Topic: "tidied", Key: []byte("roads\tclosed street")}).FirstErr())
+		if latest, _, err := b.newSink("tidied").Latest(t.Context(), map[string]int64{"roads": 0}, time.Second); err != nil || len(latest) != 1 {
+			t.Errorf("it finds %v, %v", latest, err)
+		}
+	})
+	t.Run("batches keep to the topic's limit", func(t *testing.T) {
+		b.createTopic("small", 1, kmsg.CreateTopicsRequestTopicConfig{Name: "max.message.bytes", Value: new("4096")})
+		b.awaitPartitions("small", 1)
+		sink, answers := b.newSink("small"), make([]api.Answer, 2000)
+		for i := range answers {
+			answers[i] = api.Answer{Query: "roads", Segment: rand.Text()}
+		}
+		sink.FitBatches(t.Context())
+		check(t, sink.Write(t.Context(), answers))
+	})
+}
+
+// A heldConn is a connection through a proxy, which keeps a request that has some text until it is told to pass it on.
+type heldConn struct {
+	net.Conn
+	text []byte
+	held chan func()
+	keep atomic.Bool
+}
+
+func (c *heldConn) Write(request []byte) (int, error) {
+	if !bytes.Contains(request, c.text) {
+		return c.Conn.Write(request)
+	}
+	c.keep.Store(true)
+	request = bytes.Clone(request)
+	c.held <- func() {
+		c.Conn.SetDeadline(time.Now().Add(harness.Timeout))
+		c.Conn.Write(request)
+		c.Conn.Read(make([]byte, 1))
+		c.Conn.Close()
+	}
+	return 0, net.ErrClosed
+}
+
+func (c *heldConn) Close() error {
+	if c.keep.Load() {
+		return nil
+	}
+	return c.Conn.Close()
+}
+
+func TestAnExportsWriteThatAProxyHeldDoesNotFollowItsSuccessors(t *testing.T) {
+	t.Parallel()
+	installed(t, "kafka")
+	known.Bug(t, "an-ended-export-went-on-writing")
+	b, held := startBroker(t), make(chan func(), 100)
+	b.createTopic("answers", 1)
+	proxied := kgo.Dialer(func(_ context.Context, network, address string) (net.Conn, error) {
+		conn, err := net.Dial(network, address)
+		return &heldConn{Conn: conn, text: []byte("held-query"), held: held}, err
+	})
+	window := func(endMS int64) []api.Answer { return []api.Answer{{Query: "held-query", EndMS: endMS}} }
+	ended := must(kafka.NewSink([]string{b.open}, "answers", []kgo.Opt{proxied, kgo.ProducerBatchCompression(kgo.NoCompression())}))
+	go ended.Write(t.Context(), window(1000))
+	deliver := <-held
+	ended.Close()
+	check(t, b.newSink("answers").Write(t.Context(), slices.Concat(window(1000), window(2000))))
+	deliver()
+	check(t, b.newSink("answers").Write(t.Context(), window(3000)))
+
+	consumer, ends := b.newProducer(kgo.ConsumeTopics("answers")), []int64{}
+	for !slices.Contains(ends, 3000) {
+		for record := range consumer.PollFetches(t.Context()).RecordsAll() {
+			var a api.Answer
+			check(t, json.Unmarshal(record.Value, &a))
+			ends = append(ends, a.EndMS)
+		}
+	}
+	if !slices.Equal(ends, []int64{1000, 2000, 3000}) {
+		t.Errorf("the topic has the windows %v", ends)
 	}
 }

@@ -120,9 +120,9 @@ func (b *broker) java(args ...string) *exec.Cmd {
 
 func (b *broker) start() { b.kill = startServer(b.t, b.open, b.java("kafka.Kafka", "settings")) }
 
-func (b *broker) createTopic(name string, partitions int32) {
+func (b *broker) createTopic(name string, partitions int32, settings ...kmsg.CreateTopicsRequestTopicConfig) {
 	request := kmsg.NewPtrCreateTopicsRequest()
-	request.Topics = []kmsg.CreateTopicsRequestTopic{{Topic: name, NumPartitions: partitions, ReplicationFactor: 1}}
+	request.Topics = []kmsg.CreateTopicsRequestTopic{{Topic: name, NumPartitions: partitions, ReplicationFactor: 1, Configs: settings}}
 	harness.Await(b.t, "a topic is made", func() bool {
 		reply, err := request.RequestWith(b.t.Context(), b)
 		return err == nil && reply.Topics[0].ErrorCode == 0
@@ -156,6 +156,16 @@ func (b *broker) awaitPartitions(name string, partitions int) {
 		return err == nil && len(reply.Topics[0].Partitions) == partitions
 	})
 	b.Client = b.newProducer()
+}
+
+// awaitMembers waits until a group is stable with so many members.
+func (b *broker) awaitMembers(group string, members int) {
+	request := kmsg.NewPtrDescribeGroupsRequest()
+	request.Groups = []string{group}
+	harness.Await(b.t, "the group is stable", func() bool {
+		reply, err := request.RequestWith(b.t.Context(), b)
+		return err == nil && reply.Groups[0].State == "Stable" && len(reply.Groups[0].Members) == members
+	})
 }
 
 // committed adds up a group's offsets, which is how many messages it is done with.

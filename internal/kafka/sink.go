@@ -4,13 +4,17 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"maps"
+	"net"
 	"runtime"
 	"slices"
+	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -27,6 +31,8 @@ type Sink struct {
 	topic    string
 	options  []kgo.Opt
 	producer *kgo.Client
+
+	batchBytes atomic.Int32 // the most that the topic takes at once
 }
 
 // NewSink does not connect yet.
@@ -34,8 +40,41 @@ func NewSink(brokers []string, topic string, connection []kgo.Opt) (*Sink, error
 	s := &Sink{topic: topic, options: slices.Clip(append(slices.Clone(connection), kgo.SeedBrokers(brokers...)))}
 	byQuery := func(key []byte, partitions int) int { return int(crc32.ChecksumIEEE(queryOf(key))) % partitions }
 	var err error
-	s.producer, err = kgo.NewClient(append(s.options, kgo.DefaultProduceTopic(topic), kgo.RecordPartitioner(kgo.StickyKeyPartitioner(byQuery)))...)
+	s.batchBytes.Store(largestBatch)
+	s.producer, err = kgo.NewClient(append(s.options,
+		kgo.DefaultProduceTopic(topic), kgo.RecordPartitioner(kgo.StickyKeyPartitioner(byQuery)),
+		kgo.ProducerBatchMaxBytesFn(func(string) int32 { return s.batchBytes.Load() }), kgo.WithHooks(noLinger{}),
+	)...)
 	return s, err
+}
+
+// noLinger has the kernel drop what a connection has not delivered when it is closed, also by the process's death. Otherwise
+// the kernel would go on sending it, and an old window could reach the topic after the next export's newer ones.
+type noLinger struct{}
+
+func (noLinger) OnBrokerConnect(_ kgo.BrokerMetadata, _ time.Duration, conn net.Conn, _ error) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // which fails only for a connection that is closed
+	}
+}
+
+// The library takes limits on a batch's bytes in this range.
+const smallestBatch, largestBatch = 512, 1_000_000
+
+// FitBatches asks for the topic's max.message.bytes, and must come before the first Write. If the brokers do not say, batches keep Kafka's usual size.
+func (s *Sink) FitBatches(ctx context.Context) {
+	request := kmsg.NewPtrDescribeConfigsRequest()
+	request.Resources = []kmsg.DescribeConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: s.topic, ConfigNames: []string{"max.message.bytes"}}}
+	reply, err := request.RequestWith(ctx, s.producer)
+	if err != nil || len(reply.Resources) != 1 || len(reply.Resources[0].Configs) != 1 {
+		return
+	}
+	if limit, err := strconv.Atoi(*cmp.Or(reply.Resources[0].Configs[0].Value, new(""))); err == nil {
+		s.batchBytes.Store(int32(min(max(limit, smallestBatch), largestBatch)))
+	}
 }
 
 func queryOf(key []byte) []byte {
@@ -72,21 +111,26 @@ func (s *Sink) Write(ctx context.Context, answers []api.Answer) error {
 		})
 	}
 	_ = s.producer.Flush(ctx) // which fails only with the context
+	if err := context.Cause(ctx); errors.Is(err, kerr.MessageTooLarge) {
+		return fmt.Errorf("%w Raise the topic's max.message.bytes, or let this user describe the topic's settings", err)
+	}
 	return context.Cause(ctx)
 }
 
 // Latest returns the topic's last answer of each of some queries, which are given with their times of creation in Unix milliseconds.
-// It may return others' too. It also returns a time since which the topic has no answer of the remaining ones, which is zero if it is empty.
+// It may return others' too, such as a deleted query's. The topic has no window of any remaining query that was due after dueAfter,
+// which is zero if the topic is empty. A window's answer is taken to come within answeredWithin.
 //
 // It reads each partition backwards, in ever longer parts, until each query is found or is newer than what is left.
-func (s *Sink) Latest(ctx context.Context, createdMS map[string]int64) (latest map[string]api.Answer, since time.Time, _ error) {
+func (s *Sink) Latest(ctx context.Context, createdMS map[string]int64, answeredWithin time.Duration) (latest map[string]api.Answer, dueAfter time.Time, _ error) {
 	const firstPart, clockError = 1000, time.Minute
 	starts, err := s.offsetsAt(ctx, earliest)
 	if err != nil {
-		return nil, since, err
+		return nil, dueAfter, err
 	}
 	ends, err := s.offsetsAt(ctx, latestOffset)
 	latest = map[string]api.Answer{}
+	var first, last, unreadUpTo time.Time // of the messages that were read, and the latest time that one of the others may have
 	for length := int64(firstPart); err == nil; length *= 2 {
 		maps.DeleteFunc(ends, func(partition int32, end int64) bool { return end <= starts[partition] })
 		if len(ends) == 0 {
@@ -97,8 +141,10 @@ func (s *Sink) Latest(ctx context.Context, createdMS map[string]int64) (latest m
 			from[partition] = max(starts[partition], end-length)
 		}
 		var oldest map[int32]time.Time
-		oldest, err = s.readPart(ctx, from, ends, latest)
-		needed := time.Now().Add(clockError)
+		var newest time.Time
+		oldest, newest, err = s.readPart(ctx, from, ends, latest)
+		last = later(last, newest)
+		needed := last.Add(-answeredWithin)
 		for id, ms := range createdMS {
 			if _, found := latest[id]; !found {
 				needed = slices.MinFunc([]time.Time{needed, time.UnixMilli(ms).Add(-clockError)}, time.Time.Compare)
@@ -106,20 +152,26 @@ func (s *Sink) Latest(ctx context.Context, createdMS map[string]int64) (latest m
 		}
 		ends = from
 		for partition, at := range oldest {
-			if since.IsZero() || at.Before(since) {
-				since = at
+			if first.IsZero() || at.Before(first) {
+				first = at
 			}
-			if at.Before(needed) {
+			if at.Before(needed) && from[partition] > starts[partition] {
+				unreadUpTo = later(unreadUpTo, at)
 				delete(ends, partition)
 			}
 		}
 	}
-	return latest, since, err
+	if unreadUpTo.IsZero() && !first.IsZero() {
+		return latest, first.Add(-answeredWithin), err
+	}
+	return latest, unreadUpTo, err
 }
 
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+
 // readPart reads the answers between the offsets from and to, and puts each in latest if it is later than
-// the answer there. It returns the time of each partition's first message in that range.
-func (s *Sink) readPart(ctx context.Context, from, to map[int32]int64, latest map[string]api.Answer) (oldest map[int32]time.Time, _ error) {
+// the answer there. It returns the time of each partition's first message in that range, and that of the newest message.
+func (s *Sink) readPart(ctx context.Context, from, to map[int32]int64, latest map[string]api.Answer) (oldest map[int32]time.Time, newest time.Time, _ error) {
 	const patience = 30 * time.Second
 	unread := map[int32]kgo.Offset{}
 	for partition, offset := range from {
@@ -127,7 +179,7 @@ func (s *Sink) readPart(ctx context.Context, from, to map[int32]int64, latest ma
 	}
 	consumer, err := kgo.NewClient(append(s.options, kgo.KeepControlRecords(), kgo.FetchMaxWait(100*time.Millisecond), kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{s.topic: maps.Clone(unread)}))...)
 	if err != nil {
-		return nil, err
+		return nil, newest, err
 	}
 	defer consumer.Close()
 	type place struct {
@@ -140,13 +192,16 @@ func (s *Sink) readPart(ctx context.Context, from, to map[int32]int64, latest ma
 		fetches := consumer.PollFetches(poll)
 		cancel()
 		if fetches.Err() != nil {
-			return nil, fmt.Errorf("reading where it ends: %w", fetches.Err())
+			return nil, newest, fmt.Errorf("reading where it ends: %w", fetches.Err())
 		}
 		for r := range fetches.RecordsAll() {
 			if _, seen := oldest[r.Partition]; !seen {
 				oldest[r.Partition] = r.Timestamp
 			}
-			if r.Offset < to[r.Partition] {
+			if r.Offset < to[r.Partition] && r.Timestamp.After(newest) {
+				newest = r.Timestamp
+			}
+			if r.Offset < to[r.Partition] && bytes.Contains(r.Value, []byte(`"end_ms":`)) { // and so no tombstone
 				last[place{string(queryOf(r.Key)), r.Partition}] = r.Value
 			}
 			if r.Offset+1 >= to[r.Partition] {
@@ -161,7 +216,7 @@ func (s *Sink) readPart(ctx context.Context, from, to map[int32]int64, latest ma
 			latest[a.Query] = a
 		}
 	}
-	return oldest, nil
+	return oldest, newest, nil
 }
 
 func isLater(a, than *api.Answer) bool {
