@@ -2,7 +2,6 @@ package client
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/track"
@@ -15,17 +14,13 @@ type Unequal = track.Unequal
 func (s *Sender) Unequal() *Unequal { return s.intervals.Unequal() }
 
 // A Thinner keeps one reading of each vehicle in each interval, so that all weigh alike. It is safe for concurrent use.
-type Thinner struct {
-	mu      sync.Mutex
-	thinner track.Thinner
-}
+// All of a vehicle's readings must pass through the same one.
+type Thinner struct{ thinner track.Thinner }
 
 // NewThinner returns a Thinner for an interval, such as the interval that [Unequal] reports.
 func NewThinner(every time.Duration) *Thinner { return &Thinner{thinner: track.Thinner{Every: every}} }
 
-// Keep returns the readings to send. It takes each vehicle's in order of time, and does not change them.
+// Keep returns the readings to send. It does not change them, and they may be minutes out of order.
 func (t *Thinner) Keep(readings []Reading) []Reading {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.thinner.Keep(slices.Clone(readings), time.Now().UnixMilli())
+	return t.thinner.Keep(slices.Clone(readings), time.Now().UnixMilli(), 0)
 }

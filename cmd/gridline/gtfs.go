@@ -121,9 +121,20 @@ func (c *gtfsCommand) poll(ctx context.Context, bridge *gtfs.Bridge, take func(g
 		if busy, ok := errors.AsType[*gtfs.BusyError](err); ok {
 			bridge.Pause(ctx, busy.Wait)
 		}
-		load.SleepUntil(ctx, bridge.FetchedAt().Add(c.Every))
+		load.SleepUntil(ctx, c.pollAfter(bridge.FetchedAt()))
 	}
 	return nil
+}
+
+// pollAfter returns when the next poll is due. Bridges that thin must see the same versions of a feed, or they would keep different reports,
+// and both would count. So they poll by the clock, at a part of a second at which a feed's own timer is unlikely to rewrite it.
+func (c *gtfsCommand) pollAfter(fetched time.Time) time.Time {
+	const offset = 618 * time.Millisecond
+	if c.Thin == 0 {
+		return fetched.Add(c.Every)
+	}
+	earliest := fetched.Add(c.Every * 9 / 10)
+	return earliest.Add(-offset).Truncate(c.Every).Add(offset + c.Every)
 }
 
 // sourceName does not show the feed's path or query, which may hold a key. Several feeds may have one fleet.

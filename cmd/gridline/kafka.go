@@ -24,6 +24,7 @@ import (
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/kafka"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/track"
 	"github.com/gridline/gridline/internal/station/ingest"
 )
 
@@ -88,7 +89,7 @@ func (c *kafkaCommand) Run(ctx context.Context, apiClient *client.Client) error 
 	}
 	machine, _ := os.Hostname()
 	source := kafka.Source{
-		Brokers: c.Brokers, Topics: c.Topics, Cluster: status.Cluster, Name: cmp.Or(c.Name, machine), SessionTimeout: c.SessionTimeout, ThinTo: c.Thin,
+		Brokers: c.Brokers, Topics: c.Topics, Cluster: status.Cluster, Name: cmp.Or(c.Name, machine), SessionTimeout: c.SessionTimeout, Thinner: track.Thinner{Every: c.Thin},
 		Group:  cmp.Or(c.Group, "gridline-"+strings.Join(c.Topics, "-")+"-"+status.Cluster),
 		Decode: c.decoder(), Tally: kafka.NewTally(),
 	}

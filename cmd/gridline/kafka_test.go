@@ -111,8 +111,13 @@ func (f *feed) awaitCommitted(t *testing.T, messages int64) {
 // count waits until all that was produced is sealed, and asks how many readings the last ten minutes have.
 func (f *feed) count(t *testing.T, of api.Measures) int64 {
 	t.Helper()
+	return f.countUpTo(t, f.awaitSealed(), of)
+}
+
+func (f *feed) countUpTo(t *testing.T, endMS int64, of api.Measures) int64 {
+	t.Helper()
 	answer, err := f.cluster.Gateways.Ask(t.Context(), api.Question{
-		Area: api.Box(f.box[0], f.box[1], f.box[2], f.box[3]), Quantiles: []float64{0.5}, WindowS: 600, EndMS: f.awaitSealed(), PatienceS: new(harness.Timeout.Seconds()),
+		Area: api.Box(f.box[0], f.box[1], f.box[2], f.box[3]), Quantiles: []float64{0.5}, WindowS: 600, EndMS: endMS, PatienceS: new(harness.Timeout.Seconds()),
 		Measures: of,
 	})
 	check(t, err)

@@ -2,10 +2,13 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/model/city"
 )
 
 func TestAKafkaSourceThatStartsAgainKnowsTheHeadingOfAVehicleThatStands(t *testing.T) {
@@ -31,6 +34,44 @@ func TestAKafkaSourceThatStartsAgainKnowsTheHeadingOfAVehicleThatStands(t *testi
 	f.awaitCommitted(t, messages)
 	if east := f.count(t, api.Measures{HeadingDeg: []int{45, 135}}); east != 1 {
 		t.Errorf("the east has %d readings, and all directions %d", east, f.count(t, api.Measures{}))
+	}
+}
+
+func TestMovingVehiclesKeepTheirHeadingsThroughAnOutageOfTheStations(t *testing.T) {
+	t.Parallel()
+	const vehicles, seconds = 21, 16
+	file := harness.SmallCity()
+	file.LateS = 300
+	b := startBroker(t)
+	b.createTopic("moving", 4)
+	f, messages := b.feedOf(t, harness.Start(t, file, nil), "moving"), int64(0)
+	driveEast := func(from, to int) {
+		for second := from; second < to; second++ {
+			for vehicle := range vehicles {
+				lon := f.box[0] + 0.001 + 30*float64(second)/(111_320*math.Cos(f.box[1]*math.Pi/180))
+				f.publish(fmt.Appendf(nil, `{"vehicle":"%d","time_ms":%d,"lon":%f,"lat":%f,"speed_mps":30}`, vehicle, time.Now().UnixMilli(), lon, f.box[1]+0.001), time.Now())
+				messages++
+			}
+			check(t, f.Flush(t.Context()))
+			time.Sleep(time.Second)
+		}
+	}
+	f.source("")
+	f.awaitMembers(f.group, 1)
+	driveEast(0, 2)
+	f.awaitCommitted(t, messages)
+	for id := range city.StationID(4) {
+		f.cluster.Terminate(id.Name())
+	}
+	driveEast(2, seconds) // The live reader leaves the first of these to the backlog.
+	for id := range city.StationID(4) {
+		check(t, f.cluster.Restart(id.Name()))
+	}
+	f.awaitCommitted(t, messages)
+	endMS := time.Now().Truncate(time.Second).UnixMilli()
+	harness.Await(t, "all readings count", func() bool { return f.countUpTo(t, endMS, api.Measures{}) == messages })
+	if east, want := f.countUpTo(t, endMS, api.Measures{HeadingDeg: []int{45, 135}}), vehicles*(seconds-1); int(east) != want {
+		t.Errorf("the east has %d readings, and not all %d but each vehicle's first", east, want)
 	}
 }
 

@@ -100,7 +100,7 @@ func (b *Bridge) newReadings(feed *feed, poll *Poll) (readings []reading.Reading
 	}
 	poll.DerivedHeadings = b.headings.Fill(readings, now.UnixMilli())
 	all := len(readings)
-	readings = b.Thinner.Keep(readings, now.UnixMilli())
+	readings = b.Thinner.Keep(readings, now.UnixMilli(), 0)
 	if len(readings) < all {
 		poll.Skipped[Thinned] = all - len(readings)
 	}

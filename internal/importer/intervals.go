@@ -31,7 +31,7 @@ func (im *Importer) equalizeIntervals() error {
 		if err != nil {
 			return err
 		}
-		named := thinner.Keep(slices.DeleteFunc(slices.Clone(rows), lacksVehicle), start)
+		named := thinner.Keep(slices.DeleteFunc(slices.Clone(rows), lacksVehicle), start, 0)
 		if measured {
 			meter.Note(named)
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/gridline/gridline/internal/load"
-	"github.com/gridline/gridline/internal/model/track"
 )
 
 const (
@@ -72,6 +71,7 @@ func (b *backlog) take() (byPartition [][]offsetRange) {
 type pass struct {
 	cursor
 	ranges []offsetRange // their holds are released, since the cursor's own does not pass them until they are read
+	queue  queue
 }
 
 func newPass(ranges []offsetRange) *pass {
@@ -92,7 +92,7 @@ func (p *pass) extend(ranges []offsetRange) (back bool) {
 	}
 	back = first.Offset < p.next
 	if back {
-		p.next, p.at, p.caughtUp = first.Offset, lower(p.at, p.ledger.hold(first.EpochOffset)), false
+		p.next, p.at, p.caughtUp, p.queue = first.Offset, lower(p.at, p.ledger.hold(first.EpochOffset)), false, queue{}
 	}
 	p.ranges = joined(ranges)
 	for _, s := range p.ranges {
@@ -109,7 +109,9 @@ func (p *pass) wants(offset int64) bool {
 	return p.ranges[0].from.Offset <= offset && offset < p.ranges[0].until
 }
 
-func (p *pass) hasReadAll() bool { return p.next >= p.ranges[len(p.ranges)-1].until }
+func (p *pass) until() int64 { return p.ranges[len(p.ranges)-1].until }
+
+func (p *pass) hasReadAll() bool { return p.next >= p.until() }
 
 func (p *pass) isDone() bool { return p.hasReadAll() && len(p.open) == 0 || p.ledger.isRevoked() }
 
@@ -129,11 +131,14 @@ type replayer struct {
 	task    task
 	backlog *backlog
 	passes  map[topicPartition]*pass
+
+	readTo map[*ledger]int64 // the offsets up to which its Filler has followed the vehicles
+	readAt time.Time         // of its last turn
 }
 
 func (s *Source) newReplayer(task task) (*replayer, error) {
 	backlogs := []*backlog{readsBacklog: &s.backlog, readsStalled: &s.stalled.backlog, readsSkipped: new(backlog)}
-	r := &replayer{Source: s, task: task, backlog: backlogs[task], passes: map[topicPartition]*pass{}}
+	r := &replayer{Source: s, task: task, backlog: backlogs[task], passes: map[topicPartition]*pass{}, readTo: map[*ledger]int64{}}
 	r.forget = r.restart
 	return r, s.connect(&r.reader)
 }
@@ -141,7 +146,9 @@ func (s *Source) newReplayer(task task) (*replayer, error) {
 // replay sends the backlog until ctx ends, as fast as the stations take it.
 func (r *replayer) replay(ctx context.Context, sending context.Context, fail func(error)) {
 	for ctx.Err() == nil {
-		r.assign()
+		if !r.assign() {
+			r.follow(ctx)
+		}
 		if len(r.passes) == 0 || !r.hasRoom(time.Now()) {
 			load.SleepUntil(ctx, time.Now().Add(linger))
 			continue
@@ -149,7 +156,9 @@ func (r *replayer) replay(ctx context.Context, sending context.Context, fail fun
 		b := r.readPasses(ctx, &r.reader, r.passes, r.Tally, fail)
 		for _, p := range r.passes {
 			r.backlog.add(p.takeReread()...)
+			r.readTo[p.ledger] = min(p.next, p.until())
 		}
+		r.readAt = time.Now()
 		r.fillHeadings(&r.reader, b)
 		own := part{readings: r.ownShare(b, time.Now())}
 		own.setAside(r.Stations.oldestUseful())
@@ -159,19 +168,11 @@ func (r *replayer) replay(ctx context.Context, sending context.Context, fail fun
 	}
 }
 
-// readPasses polls once, and decodes what the passes want.
+// readPasses gives the passes a turn, and decodes what they want.
 func (s *Source) readPasses(ctx context.Context, r *reader, passes map[topicPartition]*pass, tally *Tally, fail func(error)) batch {
-	polling, cancel := context.WithTimeout(ctx, replayPoll)
-	defer cancel()
-	fetches := r.consumer.PollRecords(polling, maxReplaying/4)
-	if polling.Err() == nil {
-		s.handleErrors(r, fetches, fail)
-	}
-	return r.decode(fetches, func(p kgo.FetchTopicPartition) func() part {
+	s.fetchForTurn(ctx, r, passes, fail)
+	return r.decode(takeTurn(passes), func(p kgo.FetchTopicPartition) func() part {
 		pass := passes[topicPartition{p.Topic, p.Partition}]
-		if pass == nil {
-			return nil
-		}
 		pass.passCompacted(p.FetchPartition)
 		return func() part {
 			readings, read := pass.take(p.Records, pass.wants, s.Decode, tally)
@@ -181,8 +182,8 @@ func (s *Source) readPasses(ctx context.Context, r *reader, passes map[topicPart
 	})
 }
 
-// assign ends the passes that are done, and gives the new ranges to passes.
-func (r *replayer) assign() {
+// assign ends the passes that are done, and gives the new ranges to passes. It reports whether those go on from what was read last.
+func (r *replayer) assign() (goesOn bool) {
 	ended, begun := map[string][]int32{}, map[string]map[int32]kgo.Offset{}
 	for of, p := range r.passes {
 		if p.isDone() {
@@ -191,9 +192,8 @@ func (r *replayer) assign() {
 			ended[of.topic] = append(ended[of.topic], of.number)
 		}
 	}
-	if len(r.passes) == 0 && len(ended) > 0 { // The next may go back in time.
-		r.headings = new(track.Filler)
-	}
+	goesOn = true
+	wasIdle := len(r.passes) == 0
 	if r.task == readsSkipped {
 		r.takeSkipped(time.Now())
 	}
@@ -203,7 +203,12 @@ func (r *replayer) assign() {
 		p := r.passes[of]
 		if l.isRevoked() {
 			continue
-		} else if p == nil || p.ledger != l {
+		}
+		// Every piece of a skipped range goes back, so looking back for each partition's would take longer than reading them.
+		if readTo, known := r.readTo[l]; wasIdle || r.task != readsSkipped {
+			goesOn = goesOn && known && ranges[0].from.Offset >= readTo && !(wasIdle && time.Since(r.readAt) > settleWithin)
+		}
+		if p == nil || p.ledger != l {
 			r.passes[of] = newPass(ranges)
 		} else if !p.extend(ranges) {
 			continue
@@ -215,6 +220,7 @@ func (r *replayer) assign() {
 	}
 	r.consumer.RemoveConsumePartitions(ended)
 	r.consumer.AddConsumePartitions(begun)
+	return goesOn
 }
 
 // takeSkipped gives up the skipped ranges in which nothing can be saved any more. It then queues the next piece of a skipped range for each
@@ -239,7 +245,7 @@ func seek(in map[string]map[int32]kgo.Offset, of topicPartition, offset int64) {
 func (r *replayer) restart(topic string) {
 	for of, p := range r.passes {
 		if of.topic == topic {
-			r.backlog.add(p.jumpTo(max(p.next, p.ranges[len(p.ranges)-1].until)))
+			r.backlog.add(p.jumpTo(max(p.next, p.until())))
 			p.at.release()
 			delete(r.passes, of)
 		}

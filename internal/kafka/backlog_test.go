@@ -52,3 +52,19 @@ func TestAFloodOfOldReadingsIsLeftToTheBacklogAndIsNotCommittedBeforeThatIsSettl
 	second.from.release()
 	mustBeSettledUpTo(6)
 }
+
+func TestAnIntervalThatBeganInTheBacklogIsLeftToIt(t *testing.T) {
+	var readings []reading.Reading
+	for second := range int64(600) {
+		readings = append(readings, reading.Reading{Time: time.Now().Add(time.Hour).UnixMilli() + 1000*second})
+	}
+	s := newSource(readings...)
+	s.Thinner.Every, s.jumpedAt = time.Hour, time.Now()
+	if b := s.read(t.Context(), lastMessage(0)); len(s.backlog.take()) != 1 || len(b.readings) == len(readings) {
+		t.Errorf("right after a jump, the live reader chooses among %d readings", len(b.readings))
+	}
+	s.jumpedAt = time.Now().Add(-time.Hour)
+	if b := s.read(t.Context(), lastMessage(1)); len(s.backlog.take()) != 0 || len(b.readings) != len(readings) {
+		t.Errorf("an interval later, it chooses among %d readings", len(b.readings))
+	}
+}

@@ -3,6 +3,7 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	// A source that is given a partition looks back for a tenth of late_s, and at most for longestLookBack.
+	// A reader that begins in the middle of a partition looks back for a tenth of late_s, and at most for longestLookBack.
 	longestLookBack = time.Second
 	// It reads firstLookBack messages, then lookBackFactor times as many, and so on up to lastLookBack.
 	firstLookBack, lookBackFactor, lastLookBack = 1 << 8, 16, 1 << 20
@@ -43,31 +44,49 @@ func mayBeOutOfOrder(readings []reading.Reading) bool {
 
 func byTime(a, b reading.Reading) int { return cmp.Compare(a.Time, b.Time) }
 
-// lookBack learns the headings of standing vehicles from the messages before the offsets at which the live reader is about to begin.
-// It sends nothing, and gives up when its time is over.
-func (s *Source) lookBack(ctx context.Context, begins map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
+// takeOver is called with the offsets at which the live reader is about to begin. The messages before them were another source's, or this
+// one's before a restart, and show the vehicles' headings and which intervals have had their reading.
+func (s *Source) takeOver(ctx context.Context, begins map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
+	ends := map[topicPartition]int64{}
+	for topic, partitions := range begins {
+		for number, begin := range partitions {
+			ends[topicPartition{topic, number}] = begin.EpochOffset().Offset
+		}
+	}
+	s.lookBack(ctx, ends, s.Thinner.Inherit)
+	return begins, nil
+}
+
+// lookBack reads the messages before some offsets, ever further back until its time is over. It sends nothing, and shows their readings to see.
+// It returns a Filler that has followed the vehicles up to those offsets.
+func (s *Source) lookBack(ctx context.Context, ends map[topicPartition]int64, see func([]reading.Reading)) *track.Filler {
 	ctx, cancel := context.WithTimeout(ctx, min(longestLookBack, s.Stations.Schedule().Longest()/10))
 	defer cancel()
-	r, unreported := &reader{forget: func(string) { cancel() }}, NewTally()
+	r, unreported, followed := &reader{forget: func(string) { cancel() }}, NewTally(), new(track.Filler)
 	if s.connect(r) != nil {
-		return begins, nil
+		return followed
 	}
 	defer r.consumer.Close()
 	for n := int64(firstLookBack); n <= lastLookBack && ctx.Err() == nil; n *= lookBackFactor {
 		passes, from := map[topicPartition]*pass{}, map[string]map[int32]kgo.Offset{}
-		for topic, partitions := range begins {
-			for number, begin := range partitions {
-				if of, until := (topicPartition{topic, number}), begin.EpochOffset().Offset; until > 0 && (n == firstLookBack || until > n/lookBackFactor) {
-					// Its ledger is never committed.
-					passes[of] = newPass([]offsetRange{{newLedger(of).hold(kgo.EpochOffset{Offset: max(0, until-n)}), until}})
-					seek(from, of, passes[of].next)
-				}
+		further := false
+		for of, until := range ends {
+			if until > 0 {
+				// Its ledger is never committed.
+				passes[of] = newPass([]offsetRange{{newLedger(of).hold(kgo.EpochOffset{Offset: max(0, until-n)}), until}})
+				seek(from, of, passes[of].next)
+				further = further || n == firstLookBack || until > n/lookBackFactor
 			}
+		}
+		if !further {
+			break
 		}
 		r.consumer.AddConsumePartitions(from)
 		r.headings = new(track.Filler)
 		for len(passes) > 0 && ctx.Err() == nil {
-			s.fillHeadings(r, s.readPasses(ctx, r, passes, unreported, func(error) { cancel() }))
+			b := s.readPasses(ctx, r, passes, unreported, func(error) { cancel() })
+			s.fillHeadings(r, b)
+			see(b.readings)
 			for of, p := range passes {
 				if p.hasReadAll() {
 					delete(passes, of)
@@ -75,6 +94,23 @@ func (s *Source) lookBack(ctx context.Context, begins map[string]map[int32]kgo.O
 				}
 			}
 		}
+		if len(passes) == 0 {
+			followed = r.headings
+		}
 	}
-	return begins, nil
+	return followed
+}
+
+// follow gives a replayer a Filler that knows the vehicles as they were where its passes stand. It is called when a pass does not go on from
+// what the replayer read last.
+func (r *replayer) follow(ctx context.Context) {
+	maps.DeleteFunc(r.readTo, func(l *ledger, _ int64) bool { return l.isRevoked() || time.Since(r.readAt) > settleWithin })
+	for _, p := range r.passes {
+		r.readTo[p.ledger] = min(p.next, p.until())
+	}
+	ends := map[topicPartition]int64{}
+	for l, offset := range r.readTo {
+		ends[l.topicPartition] = offset
+	}
+	r.headings = r.lookBack(ctx, ends, func([]reading.Reading) {})
 }

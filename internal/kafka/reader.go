@@ -21,7 +21,6 @@ type reader struct {
 	waiting   waiting            // the same readings, counted by home
 	forget    func(topic string) // is called when the consumer has forgotten a topic that was deleted
 	headings  *track.Filler
-	thinner   track.Thinner
 
 	streaks map[topicPartition]streak // Only the goroutine that polls uses this field.
 }
@@ -92,11 +91,10 @@ func (s *Source) settle(ctx context.Context, r *reader, b batch, grace time.Dura
 		return
 	}
 	b.readings = s.Stations.withoutOutside(b.readings, s.Tally)
-	if s.ThinTo > 0 {
+	if s.Thinner.Every > 0 {
 		all := len(b.readings)
-		r.thinner.Every = s.ThinTo
 		slices.SortStableFunc(b.readings, byTime) // A vehicle's may be in any partition.
-		b.readings = r.thinner.Keep(b.readings, time.Now().UnixMilli())
+		b.readings = s.Thinner.Keep(b.readings, time.Now().UnixMilli(), s.Stations.Schedule().Longest())
 		s.Tally.add(Thinned, int64(all-len(b.readings)))
 	}
 	if r == &s.live {

@@ -38,6 +38,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/track"
 )
 
 const (
@@ -74,7 +75,7 @@ type Source struct {
 	Stations   *Stations
 	Tally      *Tally
 
-	ThinTo         time.Duration // unless 0, a vehicle keeps one reading in each such interval
+	Thinner        track.Thinner // all the readers share it
 	SessionTimeout time.Duration // how long a dead source's partitions wait for another
 
 	warnings warnings
@@ -86,18 +87,10 @@ type Source struct {
 	skipped  skipped
 	settling sync.WaitGroup
 
-	live    reader
-	cursors map[topicPartition]*cursor // the live reader's
+	live     reader
+	cursors  map[topicPartition]*cursor // the live reader's
+	jumpedAt time.Time                  // when that last left unread messages to the backlog
 }
-
-// A clusterBalancer has the cluster's id in its name. All members of a group must have a balancer in common, so the
-// brokers keep the sources of two clusters from sharing one, in which each cluster would get only some of the readings.
-type clusterBalancer struct {
-	kgo.GroupBalancer
-	cluster string
-}
-
-func (b clusterBalancer) ProtocolName() string { return "gridline-" + b.cluster }
 
 // Run consumes until ctx ends, and then settles and commits what it can. It outlasts failures of brokers and of stations.
 func (s *Source) Run(ctx context.Context) error {
@@ -178,9 +171,9 @@ func (s *Source) join() error {
 	}
 	return s.connect(&s.live,
 		kgo.ConsumeTopics(s.Topics...), kgo.ConsumerGroup(s.Group), kgo.InstanceID(s.Name), kgo.MetadataMaxAge(lookEvery),
-		kgo.Balancers(clusterBalancer{kgo.CooperativeStickyBalancer(), s.Cluster}), kgo.SessionTimeout(s.SessionTimeout), kgo.HeartbeatInterval(time.Second),
+		kgo.Balancers(s.balancer()), kgo.SessionTimeout(s.SessionTimeout), kgo.HeartbeatInterval(time.Second),
 		kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(), kgo.OnPartitionsAssigned(rebalanceOnce), kgo.OnPartitionsRevoked(revoke), kgo.OnPartitionsLost(revoke),
-		kgo.AdjustFetchOffsetsFn(s.lookBack),
+		kgo.AdjustFetchOffsetsFn(s.takeOver),
 	)
 }
 
@@ -232,7 +225,24 @@ func (s *Source) read(ctx context.Context, fetches kgo.Fetches) batch {
 	if len(jumps) > 0 {
 		s.live.consumer.SetOffsets(jumps)
 	}
+	if len(jumps) > 0 && s.Stations.Schedule().Late() > 0 {
+		s.jumpedAt = time.Now()
+	}
+	s.leaveBegunIntervals(&b, time.Since(s.jumpedAt))
 	return b
+}
+
+// leaveBegunIntervals leaves to the backlog the readings of the intervals that began before the live reader's last jump.
+// Thinning keeps an interval's first reading, which may be among the messages that were jumped over.
+func (s *Source) leaveBegunIntervals(b *batch, sinceJump time.Duration) {
+	if sinceJump >= s.Thinner.Every {
+		return
+	}
+	all := len(b.readings)
+	b.readings = slices.DeleteFunc(b.readings, func(r reading.Reading) bool { return s.Thinner.IntoInterval(r) >= sinceJump })
+	if len(b.readings) < all {
+		s.backlog.add(heldAgain(b.ranges)...)
+	}
 }
 
 // readPartition decodes the live reader's fetch of one partition, and decides which of its readings are to be sent now. If the reader is

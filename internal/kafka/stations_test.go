@@ -18,6 +18,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/model/track"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/station/ingest"
@@ -96,7 +97,7 @@ func TestOnlyTheReadingsOfAGroupThatIsDownCountAsUnsettled(t *testing.T) {
 
 func TestASourceSaysThatItsIntervalsAreUnequalUnlessItThinsThem(t *testing.T) {
 	for _, every := range []time.Duration{0, 30 * time.Second} {
-		s := &Source{Stations: stationsWith(t, &busyStation{seen: map[uint64]bool{}}), Tally: NewTally(), ThinTo: every}
+		s := &Source{Stations: stationsWith(t, &busyStation{seen: map[uint64]bool{}}), Tally: NewTally(), Thinner: track.Thinner{Every: every}}
 		var readings []reading.Reading
 		for second := range int64(300) {
 			at := time.Now().UnixMilli() - 1000*(300-second)

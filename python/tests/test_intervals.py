@@ -34,3 +34,13 @@ def test_an_unequal_feed_is_warned_of_once_and_not_when_it_is_thinned(form, capl
 def test_a_faulty_reading_is_not_thinned_away():
     faulty = [{"vehicle": "a"}, {"vehicle": "a", "time_ms": "noon"}, {"time_ms": 5}, {"time_ms": 6}, {"vehicle": "a", "time_ms": float("nan")}]
     assert gridline.Thinner(30).keep(faulty) == faulty
+
+
+def test_a_vehicle_keeps_as_many_readings_in_whatever_order_they_come():
+    def counts(readings: list[dict]) -> dict:
+        return pd.DataFrame(gridline.Thinner(30).keep(readings)).drop_duplicates().vehicle.value_counts().to_dict()
+
+    feed = reports(trucks_and_cars)
+    heard_twice = [copy for i, r in enumerate(feed) for copy in (r, feed[max(0, i - 40)])]
+    for readings in heard_twice, feed[::-1], feed[len(feed) // 2:] + feed[:len(feed) // 2]:
+        assert counts(readings) == counts(feed)

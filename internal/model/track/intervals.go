@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"sync"
-	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -128,40 +127,4 @@ func (m *Meter) Unequal() *Unequal {
 		return nil
 	}
 	return u
-}
-
-// A Thinner keeps one reading of each vehicle in each interval, so that all weigh alike. Each vehicle's intervals begin at times of its own.
-// It is not safe for concurrent use.
-//
-// It remembers only a vehicle's last interval. So a reading that it has kept is kept again if it is repeated, or else another of that interval.
-type Thinner struct {
-	Every time.Duration // it keeps everything if this is 0
-
-	kept memory[keptReading]
-}
-
-type keptReading struct {
-	known          bool
-	interval, time int64
-	seenMS         int64 // of its last reading, kept or not
-}
-
-// Keep moves the readings that it keeps to the front of the slice, and returns them. Each vehicle's readings must come in order of time.
-func (t *Thinner) Keep(readings []reading.Reading, nowMS int64) []reading.Reading {
-	everyMS := t.Every.Milliseconds()
-	if everyMS <= 0 {
-		return readings
-	}
-	t.kept.expire(nowMS, max(everyMS, MaxStepMS))
-	kept := readings[:0]
-	for _, r := range readings {
-		last, interval := t.kept.of(r.Vehicle, maxVehicles), (r.Time+int64(spread(r.Vehicle)%uint64(everyMS)))/everyMS
-		// Two reports of a vehicle that reports about once an interval may fall in the same interval.
-		isSeldom := 10*(r.Time-last.seenMS) >= 9*everyMS
-		if !last.known || last.interval != interval || last.time == r.Time || isSeldom {
-			last.known, last.interval, last.time, kept = true, interval, r.Time, append(kept, r)
-		}
-		last.seenMS = r.Time
-	}
-	return kept
 }

@@ -1,11 +1,13 @@
 package track
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -48,7 +50,7 @@ func TestAMeterTellsOnlyOfAFeedWhoseFrequentVehiclesOutweighTheOthers(t *testing
 
 func TestAThinnedFeedIsEqualAndARepeatLosesNoInterval(t *testing.T) {
 	all, thinner := reports(700, trucksAndCars), Thinner{Every: 30 * time.Second}
-	kept := thinner.Keep(slices.Clone(all), noonMS)
+	kept := thinner.Keep(slices.Clone(all), noonMS, 0)
 	counts, seconds := map[uint64]int{}, map[reading.Second]bool{}
 	for _, r := range kept {
 		counts[r.Vehicle]++
@@ -66,7 +68,58 @@ func TestAThinnedFeedIsEqualAndARepeatLosesNoInterval(t *testing.T) {
 	if m.Unequal() != nil || len(seconds) < 25 {
 		t.Errorf("it keeps the trucks' readings of %d seconds in 30, and %v", len(seconds), m.Unequal())
 	}
-	if again := thinner.Keep(slices.Clone(all), noonMS); !slices.Equal(again, kept) {
+	if again := thinner.Keep(slices.Clone(all), noonMS, 0); !slices.Equal(again, kept) {
 		t.Errorf("of the same readings it keeps %d, and then %d", len(kept), len(again))
+	}
+}
+
+func countsOf(readings []reading.Reading) map[uint64]int {
+	counts, seen := map[uint64]int{}, map[reading.Reading]bool{}
+	for _, r := range readings {
+		if !seen[r] {
+			counts[r.Vehicle]++
+		}
+		seen[r] = true
+	}
+	return counts
+}
+
+func TestAVehicleKeepsAsManyReadingsInWhateverOrderTheyCome(t *testing.T) {
+	all := reports(700, trucksAndCars)
+	thin := func(readings []reading.Reading) map[uint64]int {
+		return countsOf((&Thinner{Every: 30 * time.Second}).Keep(slices.Clone(readings), noonMS, 0))
+	}
+	var heardTwice []reading.Reading
+	for i, r := range all {
+		heardTwice = append(heardTwice, r, all[max(0, i-400)])
+	}
+	backwards := slices.Clone(all)
+	slices.Reverse(backwards)
+	for name, readings := range map[string][]reading.Reading{
+		"with copies that come later": heardTwice, "backwards": backwards, "the backlog last": slices.Concat(all[len(all)/2:], all[:len(all)/2]),
+	} {
+		if got, want := thin(readings), thin(all); !maps.Equal(got, want) {
+			t.Errorf("%s, some vehicles keep another number of readings", name)
+		}
+	}
+}
+
+func TestASuccessorKeepsWhatOneThinnerWouldHave(t *testing.T) {
+	all := reports(70, trucksAndCars)
+	want := (&Thinner{Every: 30 * time.Second}).Keep(slices.Clone(all), noonMS, 0)
+	first, second, half := Thinner{Every: 30 * time.Second}, Thinner{Every: 30 * time.Second}, len(all)/2
+	second.Inherit(all[half-30 : half])
+	if got := slices.Concat(first.Keep(slices.Clone(all[:half]), noonMS, 0), second.Keep(slices.Clone(all[half:]), noonMS, 0)); !slices.Equal(got, want) {
+		t.Errorf("they keep %d readings, and one keeps %d", len(got), len(want))
+	}
+}
+
+func TestAThinnerThatJoinsAnotherAddsNoReading(t *testing.T) {
+	known.Bug(t, "two-thinners-keep-different-readings")
+	all := reports(70, trucksAndCars)
+	first := (&Thinner{Every: 30 * time.Second}).Keep(slices.Clone(all), noonMS, 0)
+	second := (&Thinner{Every: 30 * time.Second}).Keep(slices.Clone(all[len(all)/2:]), noonMS, 0)
+	if both := countsOf(slices.Concat(first, second)); !maps.Equal(both, countsOf(first)) {
+		t.Errorf("together they keep %v", both)
 	}
 }

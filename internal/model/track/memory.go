@@ -1,6 +1,7 @@
 package track
 
 import (
+	"cmp"
 	"hash/maphash"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -112,6 +113,11 @@ func (m *memory[T]) of(vehicle uint64, most int) *T {
 		m.rotate()
 	}
 	return m.recent.add(vehicle, value)
+}
+
+// peek is like of, but changes nothing.
+func (m *memory[T]) peek(vehicle uint64) T {
+	return *cmp.Or(m.recent.find(vehicle), m.older.find(vehicle), new(T))
 }
 
 // prefetchSize is how many readings' entries are fetched from memory at once.
