@@ -2974,6 +2974,23 @@ components:
         - refused_per_s
         - rejected_per_s
       type: object
+    Lost:
+      additionalProperties: false
+      properties:
+        rules:
+          description: The rules' ids. Each raises GridlineNoData until it is changed.
+          items:
+            type: string
+          type: array
+        segments:
+          description: The segments' ids.
+          items:
+            type: string
+          type: array
+      required:
+        - rules
+        - segments
+      type: object
     Manifest:
       additionalProperties: false
       properties:
@@ -3213,6 +3230,11 @@ components:
           type:
             - boolean
             - "null"
+        lost:
+          anyOf:
+            - $ref: "#/components/schemas/Lost"
+            - type: "null"
+          description: "In the reply to a put, for a token that may read: what rules name, and this map lacks."
         name:
           type: string
         owner:
@@ -3248,7 +3270,7 @@ components:
       additionalProperties: false
       properties:
         accuracy_m:
-          description: The standard deviation of the readings' positions, on each axis. By default 8.
+          description: The standard deviation of the readings' positions, on each axis. By default the network's own, or 8.
           format: double
           maximum: 50
           minimum: 1
@@ -3256,7 +3278,7 @@ components:
             - number
             - "null"
         left_hand:
-          description: Traffic keeps left.
+          description: Traffic keeps left. By default as the network has it, or as in the city's time zone.
           type:
             - boolean
             - "null"
@@ -9207,7 +9229,7 @@ paths:
             - read
       summary: Show a road network
     put:
-      description: The reply comes once the map is durable. The same body again is harmless. Queries on the network take up a new version without missing a window. A map that is malformed, or too large for some node, is refused, and the running one stays. A segment's history is incomplete for the time of a version that lacks it. A query on a network takes no area, width_m, direction, heading_deg, limit_mps or mixed_with. Without thresholds_mps, each segment has its limit as its threshold.
+      description: The reply comes once the map is durable. The same body again is harmless. Queries on the network take up a new version without missing a window. A map that is malformed, or too large for some node, is refused, and the running one stays. While a version lacks a segment, its history is incomplete, and streams and rules that name it get gaps. A query on a network takes no area, width_m, direction, heading_deg, limit_mps or mixed_with. Without thresholds_mps, each segment has its limit as its threshold.
       operationId: put-network
       parameters:
         - description: From before the first try. If what the request is about has changed since, it is refused with a 409.
@@ -9233,7 +9255,7 @@ paths:
               additionalProperties: false
               properties:
                 accuracy_m:
-                  description: The standard deviation of the readings' positions, on each axis. By default 8.
+                  description: The standard deviation of the readings' positions, on each axis. By default the network's own, or 8.
                   format: double
                   maximum: 50
                   minimum: 1
@@ -9241,7 +9263,7 @@ paths:
                     - number
                     - "null"
                 left_hand:
-                  description: Traffic keeps left.
+                  description: Traffic keeps left. By default as the network has it, or as in the city's time zone.
                   type:
                     - boolean
                     - "null"

@@ -85,7 +85,7 @@ func (told *addedStreets) words(n api.Network) string {
 	words := fmt.Sprintf("Registered %s, which answers for the %s of network %s: each stretch of road in each direction. Traffic keeps %s.",
 		told.Query, counted(n.Segments, "segment", "segments"), n.Name, sideOf(n))
 	if told.Existing {
-		words = fmt.Sprintf("%s was there already, and stays as it is. For a second query add --prefix. For a newer map: gridline network put %s", told.Query, n.Name)
+		words = fmt.Sprintf("%s was there already, and stays as it is. For a second query add --prefix. For a newer map: gridline network put %s --streets FILE", told.Query, n.Name)
 	}
 	if told.Corridors > 0 {
 		words += fmt.Sprintf("\nThe %s for single streets go on, with their history. Once you no longer need them: gridline query rm -l '%s'",

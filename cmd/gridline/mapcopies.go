@@ -13,6 +13,7 @@ import (
 )
 
 // A node looks for lost maps seldom, since a bucket charges for each listing. Meanwhile all nodes have their own copies.
+// After a change it looks again soon, and then ever less often, since the store may go before the others have made theirs.
 const lookForMapsEvery, retryMapsAfter = 5 * time.Minute, 5 * time.Second
 
 // withMaps returns a role that keeps the maps of the view's networks both in its folder and in the store of history.
@@ -24,6 +25,7 @@ func withMaps(ctx context.Context, role node.Role, dir string, shared store.Stor
 
 type mapKeeper struct {
 	node.Role
+	started  bool
 	versions []string
 	changed  chan []string // holds only the newest
 }
@@ -36,8 +38,8 @@ func (k *mapKeeper) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		}
 	}
 	slices.Sort(versions)
-	if !slices.Equal(versions, k.versions) {
-		k.versions = versions
+	if !k.started || !slices.Equal(versions, k.versions) {
+		k.started, k.versions = true, versions
 		select {
 		case <-k.changed:
 		default:
@@ -50,18 +52,21 @@ func (k *mapKeeper) ApplyView(now node.Now, v *view.View, u *view.Update) {
 func (k *mapKeeper) run(ctx context.Context, copies networkfiles.Copies, log *slog.Logger) {
 	var versions []string
 	var due <-chan time.Time
+	var pause time.Duration
 	for failed := false; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case versions = <-k.changed:
+			pause = retryMapsAfter
 		case <-due:
+			pause = min(2*pause, lookForMapsEvery)
 		}
 		err := copies.Keep(ctx, versions)
 		if err != nil && !failed {
 			log.Warn("cannot copy the networks' maps between this node's folder and the store of history", "error", err)
 		}
-		failed, due = err != nil, time.After(lookForMapsEvery)
+		failed, due = err != nil, time.After(pause)
 		if failed {
 			due = time.After(retryMapsAfter)
 		}

@@ -48,7 +48,7 @@ var errNoStreets = errors.New(`this cluster has no streets: "gridline init" make
 
 type networkPutCommand struct {
 	Name    string `arg:"" help:"The network's name, such as city."`
-	Streets string `type:"existingfile" placeholder:"FILE" help:"The streets, as \"gridline init\" writes them. By default those that the cluster was started with."`
+	Streets string `type:"existingfile" placeholder:"FILE" help:"The streets, as \"gridline init\" writes them. By default the network's own, or for a new network those that the cluster was started with."`
 	mapFlags
 	zoneFlag
 	jsonFlag
@@ -69,7 +69,7 @@ func (c *networkPutCommand) Run(ctx context.Context, apiClient *client.Client) e
 	if err == nil && c.Streets != "" {
 		roads, err = streets.ReadFile(c.Streets)
 	} else if err == nil {
-		roads, err = apiClient.Streets(ctx, client.Search{})
+		roads, err = presentStreets(ctx, apiClient, c.Name)
 	}
 	if err != nil || len(roads.Features) == 0 {
 		return cmp.Or(err, errNoStreets)
@@ -78,8 +78,26 @@ func (c *networkPutCommand) Run(ctx context.Context, apiClient *client.Client) e
 	if err != nil {
 		return err
 	}
-	return c.say(n, "Network %s has %s, in version %s. Traffic keeps %s, and positions are taken to be %g m off.\nEarlier queries use it for the windows that start from %s on.",
-		n.Name, counted(n.Segments, "segment", "segments"), n.Version, sideOf(n), n.AccuracyM, timeOfDay(n.SinceMS))
+	return c.say(n, "Network %s has %s, in version %s. Traffic keeps %s, and positions are taken to be %g m off.\nEarlier queries use it for the windows that start from %s on.%s",
+		n.Name, counted(n.Segments, "segment", "segments"), n.Version, sideOf(n), n.AccuracyM, timeOfDay(n.SinceMS), wordsOfLost(n.Lost))
+}
+
+// presentStreets returns a network's streets, or the cluster's if there is no such network.
+func presentStreets(ctx context.Context, apiClient *client.Client, name string) (api.Streets, error) {
+	m, err := apiClient.NetworkMap(ctx, name)
+	if client.StatusOf(err) == http.StatusNotFound {
+		return apiClient.Streets(ctx, client.Search{})
+	}
+	return m.Streets, err
+}
+
+func wordsOfLost(lost *api.Lost) string {
+	if lost == nil {
+		return ""
+	}
+	const mostShown = 10
+	return fmt.Sprintf("\nThe map lacks %s that rules name, such as %q. These rules raise GridlineNoData until you give them the new ids: %q",
+		counted(len(lost.Segments), "segment", "segments"), lost.Segments[:min(len(lost.Segments), mostShown)], lost.Rules)
 }
 
 func sideOf(n api.Network) string {

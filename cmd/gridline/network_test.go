@@ -46,6 +46,20 @@ func TestANetworkAndItsRulesGoToAnotherClusterByBackupOrByDump(t *testing.T) {
 	}
 }
 
+func TestAPutWithoutStreetsKeepsTheNetworksOwn(t *testing.T) {
+	t.Parallel()
+	d := desk{upFromExtract(t, besideAMotorway), t}
+	d.run("network put city")
+	c := d.Connect(t)
+	corrected := must(c.NetworkMap(t.Context(), "city"))
+	corrected.Streets.Features[0].Properties.LimitMPS = 3
+	must(c.PutNetwork(t.Context(), "city", corrected))
+	d.run("network put city --accuracy 5")
+	if m := must(c.NetworkMap(t.Context(), "city")); m.AccuracyM != 5 || m.Streets.Features[0].Properties.LimitMPS != 3 {
+		t.Errorf("the accuracy is %v, and the corrected street has %+v", m.AccuracyM, m.Streets.Features[0].Properties)
+	}
+}
+
 func TestANetworkIsAnsweredAfterItsStoreIsEmptiedAndAllHaveRestarted(t *testing.T) {
 	t.Parallel()
 	d := desk{upFromExtract(t, besideAMotorway), t}

@@ -157,9 +157,8 @@ func (l *leader) stale(b *state.Batch, r *control.Request) bool {
 	case r.PutNetwork != nil:
 		key := view.NetworkPrefix + r.PutNetwork.Name
 		record, _ := state.LookUp(l.state.View.Records, &b.Records, key)
-		n, known := view.DecodeNetwork(record)
-		repeats := known && !n.Deleted && n.Newest().Version == r.PutNetwork.Version.Version
-		return !repeats && l.recordChanged(b, key, seen)
+		n, _ := view.DecodeNetwork(record)
+		return !r.PutNetwork.Repeats(n) && l.recordChanged(b, key, seen)
 	case r.DeleteNetwork != nil:
 		key := view.NetworkPrefix + r.DeleteNetwork.Name
 		record, _ := state.LookUp(l.state.View.Records, &b.Records, key)

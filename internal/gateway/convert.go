@@ -23,8 +23,8 @@ func (c *Converter) Answer(e *Event) *api.Answer {
 		Area: api.Area{Digest: q.Digest, BBox: q.BBox}, Generation: q.Key, Epsilon: q.Epsilon,
 	}
 	if row := &e.Row; row.Map != nil {
-		a.Segment, a.NetworkVersion = row.Map.ID(row.Segment), e.networkVersion()
-		a.Area = api.Area{Digest: row.Map.Version()[:digestLength], BBox: row.Map.Bounds(row.Segment).Degrees()}
+		a.Segment, a.NetworkVersion = e.Place().SegmentID(), e.networkVersion()
+		a.Area = api.Area{Digest: row.Map.Version()[:digestLength], BBox: e.segmentBounds().Degrees()}
 		if row.Left != NotInStream {
 			c.left, a.RowsLeft = int(row.Left), &c.left
 		}

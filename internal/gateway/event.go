@@ -107,6 +107,7 @@ const (
 	Deleted    Reason = "the query was deleted, and these answers were not made yet or are no longer kept"
 	Relabelled Reason = api.RelabelledReason
 	NotYetMade Reason = "the query was made after these windows; an earlier one with its id may have had them"
+	NotOnMap   Reason = "the network's map for these windows has no such segment; a street that is changed gets a new id"
 	NoCPU      Reason = "the mergers are short of CPU for this query; a larger epsilon or a simpler area needs less"
 	NoMemory   Reason = "the mergers are short of memory for this query; a shorter window or a larger epsilon needs less"
 )
@@ -251,14 +252,14 @@ func (e *Event) AppendJSON(b []byte) []byte {
 // appendSegment adds the fields that say which segment a row is of, in the place of its query's area, generation and epsilon.
 func (e *Event) appendSegment(b []byte) []byte {
 	row := &e.Row
-	box := row.Map.Bounds(row.Segment)
+	box := e.segmentBounds()
 	b = append(append(append(b, `,"area":{"digest":"`...), row.Map.Version()[:digestLength]...), `","bbox":[`...)
 	for i, units := range [...]int32{box.Min.X, box.Min.Y, box.Max.X, box.Max.Y} {
 		b = appendDegrees(appendComma(b, i), units)
 	}
 	b = strconv.AppendUint(append(b, `]},"generation":`...), e.Query.Key, 10)
 	b = appendFloat(append(b, `,"epsilon":`...), e.Query.Epsilon)
-	b, _ = jsontext.AppendQuote(append(b, `,"segment":`...), row.Map.ID(row.Segment)) // a map's ids are UTF-8
+	b, _ = jsontext.AppendQuote(append(b, `,"segment":`...), e.Place().SegmentID()) // what is not UTF-8 is replaced
 	if version := e.networkVersion(); version != "" {
 		b = append(append(append(b, `,"network_version":"`...), version...), '"')
 	}
@@ -272,6 +273,14 @@ func (e *Event) appendSegment(b []byte) []byte {
 		b = strconv.AppendUint(append(b, `,"close_calls":`...), row.CloseCalls, 10)
 	}
 	return b
+}
+
+// segmentBounds returns the box of a row's segment, or its query's if the map lacks the segment.
+func (e *Event) segmentBounds() grid.Box {
+	if e.Row.Lost != "" {
+		return area.Bounds(e.Query.Area)
+	}
+	return e.Row.Map.Bounds(e.Row.Segment)
 }
 
 // networkVersion returns the version of the map to which a segment's readings were matched.

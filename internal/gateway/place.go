@@ -44,12 +44,14 @@ type Place struct {
 	Query   *Query
 	Map     *Map // nil unless it is a segment
 	Segment roads.Segment
+
+	lost string // the id of a segment that the map lacks. Nothing else is known of it, so Map is nil.
 }
 
 // SegmentID is empty for a query's own area.
 func (p Place) SegmentID() string {
 	if p.Map == nil {
-		return ""
+		return p.lost
 	}
 	return p.Map.ID(p.Segment)
 }
@@ -57,7 +59,7 @@ func (p Place) SegmentID() string {
 // Name is what people call the place. It is empty for a query that has none.
 func (p Place) Name() string {
 	if p.Map == nil {
-		return p.Query.Name
+		return cmp.Or(p.lost, p.Query.Name)
 	}
 	return string(p.Map.AppendName(nil, p.Segment))
 }
@@ -132,10 +134,20 @@ func (q *Query) MayMatch(s labels.Selector) bool {
 
 // A Choice narrows a network's segments. The zero Choice has all.
 type Choice struct {
-	IDs      []string // of segments; ids that a map lacks are skipped
+	IDs      []string // of segments
 	Box      *grid.Box
 	Terms    search.Terms
 	Selector labels.Selector
+}
+
+// Lost returns the ids that a map lacks, in order. Whoever follows them must be given gaps.
+func (c *Choice) Lost(m *roads.Map) []string {
+	lost := slices.DeleteFunc(slices.Clone(c.IDs), func(id string) bool {
+		_, found := m.Find(id)
+		return found || id == ""
+	})
+	slices.Sort(lost)
+	return slices.Compact(lost)
 }
 
 // Among returns the segments that are chosen of a query's map, in order. The caller must not change them.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -25,7 +26,8 @@ type Table struct {
 type Row struct {
 	Map        *Map
 	Segment    roads.Segment
-	Left       int32 // in a stream: how many more rows the window has for this subscriber. Elsewhere it is NotInStream.
+	Lost       string // in place of Segment: an id that the map lacks. The event is a gap.
+	Left       int32  // in a stream: how many more rows the window has for this subscriber. Elsewhere it is NotInStream.
 	CloseCalls uint64
 	Unmatched  *uint64 // of the whole window
 }
@@ -34,7 +36,19 @@ type Row struct {
 const NotInStream = -1
 
 // Place returns what the event is about.
-func (e *Event) Place() Place { return Place{e.Query, e.Row.Map, e.Row.Segment} }
+func (e *Event) Place() Place {
+	if e.Row.Lost != "" {
+		return Place{Query: e.Query, lost: e.Row.Lost}
+	}
+	return Place{Query: e.Query, Map: e.Row.Map, Segment: e.Row.Segment}
+}
+
+// SetLost makes e the part of an event with a Table for a segment that the table's map lacks.
+func (e *Event) SetLost(whole *Event, id string) {
+	e.Query, e.Table, e.Step, e.Gap, e.GapFrom = whole.Query, nil, nil, cmp.Or(whole.Gap, NotOnMap), whole.firstEnd()
+	e.Row = Row{Map: whole.Table.Map, Lost: id, Left: NotInStream}
+	e.Answer.Reset(whole.Query.Key, whole.Answer.End)
+}
 
 // A RowReader reads single rows of tables. Rows that lie close together are read fastest.
 type RowReader struct {
@@ -109,11 +123,15 @@ type Within struct {
 func versionHash(m *Map) uint32 { return uint32(xxhash.Sum64String(m.Version())) }
 
 // An Expander turns a subscriber's events into the events that a client is sent: a network's table becomes one event for each chosen
-// segment. Other queries' events overtake the waiting rows, so a large table delays them by no more than one read.
+// segment, after a gap for each that is named and not on the map. Other queries' events overtake the waiting rows, so a large table
+// delays them by no more than one read.
 type Expander struct {
 	Choice Choice
 	From   Offset // its Within says which rows the subscriber has had already
 	Bulk   int    // unless 0, a table's rows are left for Take while at least Bulk of them remain
+
+	// networks has those that each named segment is known to belong to. The queries on other networks give it no gaps.
+	networks map[string][]string
 
 	waiting []Event // in order
 	chosen  map[*Query]chosenSegments
@@ -123,8 +141,11 @@ type Expander struct {
 
 type chosenSegments struct {
 	of       *Map
+	lost     []string // their rows come first
 	segments []roads.Segment
 }
+
+func (c *chosenSegments) rows() int { return len(c.lost) + len(c.segments) }
 
 // Waiting returns how many events have yet to be given out, in whole or in part.
 func (x *Expander) Waiting() int { return len(x.waiting) }
@@ -150,16 +171,20 @@ func (x *Expander) Expand(events []Event, n int) (ready int) {
 			events[ready], ready = *whole, ready+1
 		} else if x.isBulk() {
 			break
-		} else if segments := x.segmentsOf(whole); x.done < len(segments) {
-			for ; ready < len(events) && x.done < len(segments); x.done++ {
+		} else if c := x.segmentsOf(whole); x.done < c.rows() {
+			for ; ready < len(events) && x.done < c.rows(); x.done++ {
 				e := &events[ready]
-				x.reader.Read(whole, segments[x.done], e)
-				e.Row.Left = int32(len(segments) - 1 - x.done)
+				if x.done < len(c.lost) {
+					e.SetLost(whole, c.lost[x.done])
+				} else {
+					x.reader.Read(whole, c.segments[x.done-len(c.lost)], e)
+				}
+				e.Row.Left = int32(c.rows() - 1 - x.done)
 				if x.isNew(e) {
 					ready++
 				}
 			}
-			if x.done < len(segments) {
+			if x.done < c.rows() {
 				break
 			}
 		}
@@ -173,7 +198,8 @@ func (x *Expander) isBulk() bool {
 	if x.Bulk == 0 || len(x.waiting) == 0 || x.waiting[0].Table == nil {
 		return false
 	}
-	return len(x.segmentsOf(&x.waiting[0]))-x.done >= x.Bulk && (x.From.Within.Left == 0 || x.waiting[0].firstEnd() > x.From.Within.Through)
+	c := x.segmentsOf(&x.waiting[0])
+	return x.done >= len(c.lost) && c.rows()-x.done >= x.Bulk && (x.From.Within.Left == 0 || x.waiting[0].firstEnd() > x.From.Within.Through)
 }
 
 // Take removes up to most rows of a large table, if such a table is next, for a caller that reads
@@ -182,23 +208,41 @@ func (x *Expander) Take(most int) (whole Event, segments []roads.Segment, left i
 	if !x.isBulk() {
 		return whole, nil, 0
 	}
-	rest := x.segmentsOf(&x.waiting[0])[x.done:]
+	c := x.segmentsOf(&x.waiting[0])
+	rest := c.segments[x.done-len(c.lost):]
 	n := min(most, len(rest))
 	x.done += n // The next Expand drops the table if that was all.
 	return x.waiting[0], rest[:n], len(rest) - n
 }
 
-func (x *Expander) segmentsOf(whole *Event) []roads.Segment {
+func (x *Expander) segmentsOf(whole *Event) chosenSegments {
 	const mostRemembered = 256 // queries; there are fewer at any time
 	c := x.chosen[whole.Query]
 	if c.of != whole.Table.Map {
 		if x.chosen == nil || len(x.chosen) >= mostRemembered {
 			x.chosen = map[*Query]chosenSegments{}
 		}
-		c = chosenSegments{whole.Table.Map, x.Choice.Among(whole.Query, whole.Table.Map)}
+		c = chosenSegments{whole.Table.Map, x.lostOn(whole.Query.Network, whole.Table.Map), x.Choice.Among(whole.Query, whole.Table.Map)}
 		x.chosen[whole.Query] = c
 	}
-	return c.segments
+	return c
+}
+
+// Learn notes which of the named segments a network has on one of its maps.
+func (x *Expander) Learn(network string, m *Map) {
+	for _, id := range x.Choice.IDs {
+		if _, found := m.Find(id); found && !slices.Contains(x.networks[id], network) {
+			if x.networks == nil {
+				x.networks = map[string][]string{}
+			}
+			x.networks[id] = append(x.networks[id], network)
+		}
+	}
+}
+
+func (x *Expander) lostOn(network string, m *Map) []string {
+	x.Learn(network, m)
+	return slices.DeleteFunc(x.Choice.Lost(m.Map), func(id string) bool { return x.networks[id] != nil && !slices.Contains(x.networks[id], network) })
 }
 
 // isNew reports whether a row has a window that the subscriber has not had, and cuts the others from a gap.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -71,4 +72,23 @@ func areOutdated(batches []segmentBatch, n view.Network, q *view.Query, length r
 		}
 	}
 	return false
+}
+
+// VersionsOfBins returns the versions of a network that a query's stored bins have in a span of time, the latest first.
+func (h *History) VersionsOfBins(ctx context.Context, q *view.Query, from, to reading.Second) (versions []string, _ error) {
+	files, err := h.segmentFiles(ctx, from, to)
+	slices.SortFunc(files, func(a, b segmentFile) int { return cmp.Compare(b.from, a.from) })
+	for _, f := range files {
+		if err != nil || f.generation != q.HistoryKey() || f.to <= from || f.from >= to {
+			continue
+		}
+		var batches []segmentBatch
+		batches, err = h.batchesOf(ctx, f)
+		for _, b := range slices.Backward(batches) {
+			if b.Oldest < to && !slices.Contains(versions, b.Version) {
+				versions = append(versions, b.Version)
+			}
+		}
+	}
+	return versions, err
 }

@@ -81,7 +81,7 @@ func (m *Map) MatcherOf(test func(Segment) bool) (_ *Network, segments []Segment
 func (m *Map) Bytes() int {
 	const perStreet, perSegment = 64, 32
 	f := &m.file
-	return 2*(2*len(f.IDs.Text)+len(f.Words.Text)+4*len(f.Words.Offsets)) + perStreet*len(f.Kinds) + perSegment*m.Segments() + 20*len(f.X) + 8*len(f.Ways)
+	return 2*(2*len(f.IDs.Text)+len(f.Words.Text)+4*len(f.Words.Offsets)) + perStreet*len(f.Kinds) + perSegment*m.Segments() + 20*len(f.X) + 8*len(f.Ways) + len(f.Options.Credit)
 }
 
 // Streets returns the streets in order of id, with their numbers as the rule rounds them.

@@ -15,6 +15,6 @@ The manual says that an emptied store needs nothing, and that an absent one dela
 | Put it in the coordinators' store | A million segments are too large for a row of etcd. |
 | **Copy the file to each merger's and gateway's folder** | Chosen. A node loads its own copy first. When it starts, when a version comes, and every five minutes, it copies the file to the place that lacks it. |
 
-**What is left.** A node that starts with an empty folder while the store is away waits for the store. A version that is put just before the store goes may be there alone.
+**What is left.** A node that starts with an empty folder while the store is away waits for the store. A version that was put just before the store went [had no other copy](a-map-was-acknowledged-with-one-copy.md) until 0.11.0.
 
 **Tests.** `TestAMapOutlastsTheLossOfEitherCopy` in internal/history/networkfiles, and `TestANetworkIsAnsweredAfterItsStoreIsEmptiedAndAllHaveRestarted` in cmd/gridline.

@@ -12,6 +12,17 @@ import gridline
 ENDS = [5.10, 5.107, 5.114]
 
 
+def test_a_put_keeps_what_it_does_not_give(cluster: Cluster) -> None:
+    city = gridline.connect(dir=cluster.dir)
+    road = {"type": "Feature", "id": "m", "geometry": {"type": "LineString", "coordinates": [[5.1, 52.1], [5.107, 52.1]]}, "properties": {"kind": "minor"}}
+    streets = {"type": "FeatureCollection", "features": [road]}
+    first = city.put_network("kept", streets, accuracy_m=3, left_hand=True)
+    assert city.put_network("kept", streets)["version"] == first["version"]
+    other = city.put_network("kept", accuracy_m=5)
+    assert (other["segments"], other["accuracy_m"], other["left_hand"]) == (2, 5, True)
+    city.delete_network("kept")
+
+
 def test_a_morning_queue_is_found_and_costs_its_route(cluster: Cluster, program: Path, tmp_path: Path) -> None:
     city = gridline.connect(dir=cluster.dir)
     roads = [

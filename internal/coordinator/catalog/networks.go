@@ -47,12 +47,12 @@ func (k *roomKeeper) networksAfter(b *state.Batch) map[string]view.Network {
 func (c *Catalog) PutNetwork(now node.Now, b *state.Batch, put *control.NetworkPut) (_ *view.Network, isNew bool, _ *control.Failure) {
 	networks := c.room.networksAfter(b)
 	n, known := networks[put.Name]
-	isNew = !known || n.Deleted
+	isNew = !n.Exists()
 	switch {
-	case !isNew && n.Newest().Version == put.Version.Version:
+	case put.Repeats(n):
 		return &n, false, nil
-	case !isNew && n.Owner != put.Owner && !put.Administers:
-		return nil, false, notOwner(n)
+	case put.Forbidden(n) != nil:
+		return nil, false, put.Forbidden(n)
 	case isNew:
 		n.Name, n.Owner, n.Deleted = put.Name, put.Owner, false
 	}
@@ -87,10 +87,6 @@ func (c *Catalog) PutNetwork(now node.Now, b *state.Batch, put *control.NetworkP
 	return &n, isNew, nil
 }
 
-func notOwner(n view.Network) *control.Failure {
-	return control.ErrForbidden.WithDetail("network %q was made with another token, so this needs the right to administer", n.Name)
-}
-
 // makeRoomForNetwork drops the row of a deleted network, if there are too many with the new one.
 func makeRoomForNetwork(b *state.Batch, networks map[string]view.Network) *control.Failure {
 	if len(networks) <= maxNetworks {
@@ -108,12 +104,12 @@ func makeRoomForNetwork(b *state.Batch, networks map[string]view.Network) *contr
 
 // DeleteNetwork deletes a network that no query is on.
 func (c *Catalog) DeleteNetwork(b *state.Batch, put *control.NetworkPut) *control.Failure {
-	n, known := c.room.networksAfter(b)[put.Name]
+	n := c.room.networksAfter(b)[put.Name]
 	switch users := queriesOn(b, put.Name); {
-	case !known || n.Deleted:
+	case !n.Exists():
 		return nil
-	case n.Owner != put.Owner && !put.Administers:
-		return notOwner(n)
+	case put.Forbidden(n) != nil:
+		return put.Forbidden(n)
 	case len(users) > 0:
 		return control.ErrConflict.WithDetail("query %q is on network %q; delete that first", users[0].ID, n.Name)
 	}

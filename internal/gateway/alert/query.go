@@ -64,7 +64,7 @@ func (r *Rule) judge(s State, p gateway.Place, a *api.Answer, flow answer.Flow) 
 		return s
 	case gap == gateway.Changed || gap == gateway.Expired:
 		return s.Skip(a.EndMS)
-	case r.Selector == "" && p.Map == nil:
+	case p.Map == nil && (r.Selector == "" || p.SegmentID() != ""): // The rule names the place, which may be a segment that the map has lost.
 	// The two cases below are only for selectors and networks, which may match thousands of such
 	// places for good. Alerts for their missing data would hide a real outage.
 	case q.Mixed:

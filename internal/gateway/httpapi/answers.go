@@ -194,7 +194,7 @@ func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, fields w
 	if err != nil {
 		return nil, err
 	}
-	f.rows.Choice = choice
+	f.choose(ctx, r.Queries, choice)
 	if len(r.Queries) == 1 && len(r.AfterMSOf) == 0 {
 		f.rows.From = sub.Offset
 	}

@@ -86,7 +86,7 @@ func (h *exportHandlers) export(ctx context.Context, in *struct {
 		principal.Release(access.Exports, 1)
 		return nil, err
 	}
-	f.rows.Choice = choice
+	f.choose(ctx, sub.Queries, choice)
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		defer principal.Release(access.Exports, 1)
 		defer f.close()

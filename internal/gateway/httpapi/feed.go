@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -96,6 +97,23 @@ func (b *backend) subscribeWithinLimits(ctx context.Context, sub gateway.Subscri
 		release()
 	}
 	return f, err
+}
+
+// choose narrows a feed of some queries, or of all, to a choice of segments.
+func (f *feed) choose(ctx context.Context, queries []string, choice gateway.Choice) {
+	f.rows.Choice = choice
+	if len(choice.IDs) == 0 || len(queries) == 1 {
+		return
+	}
+	_, _ = f.backend.mapsOf(ctx, queries) // A map that does not load only costs some needless gaps.
+	networks, _ := inspect(f.backend, func(node.Now) []*gateway.Network { return f.backend.Networks() })
+	for _, n := range networks {
+		for _, m := range []*gateway.Map{n.Map, n.NextMap} {
+			if m != nil && (len(queries) == 0 || slices.Contains(queries, n.Query.ID)) {
+				f.rows.Learn(n.Query.Network, m)
+			}
+		}
+	}
 }
 
 // confirm lets the subscriber have the generations that are held back, once the leader has shown that they are the present ones.

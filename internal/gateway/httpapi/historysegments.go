@@ -18,7 +18,8 @@ import (
 
 // A segment keeps its history across the versions of its network for as long as it keeps its id.
 
-// versionsSearched are looked at for a segment that is named, the newest first. Each may have to be read from the store.
+// versionsSearched is how many of the newest versions are looked at for a segment that is named, before those that the period's bins have.
+// So a segment that has just gone gets incomplete answers for the time since, and not a refusal.
 const versionsSearched = 4
 
 // placesOf returns what a request for history is about, in the order of its reply.
@@ -63,28 +64,45 @@ func (h *historyHandlers) placesOf(ctx context.Context, r *historyRequest, queri
 	return places, nil
 }
 
-// namedSegments returns the request's named segments that a query's network has, or has lately had, and marks them in has.
+// namedSegments returns the request's named segments that a query's network has, has lately had, or had in the period, and marks them in has.
 func (h *historyHandlers) namedSegments(ctx context.Context, r *historyRequest, q *gateway.Query, versions []view.NetworkVersion, has []bool) ([]gateway.Place, error) {
-	places, lacking := make([]gateway.Place, len(r.Segments)), len(r.Segments)
+	places, lacking := make([]gateway.Place, len(r.Segments)), slices.Clone(r.Segments)
+	var searched []string
 	for _, v := range slices.Backward(versions[max(0, len(versions)-versionsSearched):]) {
-		if lacking == 0 {
+		searched = append(searched, v.Version)
+	}
+	for n, recent := 0, len(searched); len(lacking) > 0; n++ {
+		if n == recent {
+			older, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) ([]string, error) {
+				return kept.VersionsOfBins(ctx, &q.Query, reading.SecondOf(r.FromMS), reading.SecondOf(r.ToMS))
+			})
+			if err != nil {
+				return nil, err
+			}
+			searched = append(searched, slices.DeleteFunc(older, func(version string) bool { return slices.Contains(searched, version) })...)
+		}
+		if n == len(searched) {
 			break
 		}
-		m, err := h.mapOf(ctx, v.Version)
+		m, err := h.mapWithAny(ctx, searched[n], lacking)
 		if err != nil {
 			return nil, err
+		} else if m == nil {
+			continue
 		}
 		choice := r.choice
 		choice.IDs = r.Segments
 		chosen := choice.Among(q, m)
 		for i, id := range r.Segments {
 			if s, found := m.Find(id); found && places[i].Query == nil {
-				places[i], has[i], lacking = gateway.Place{Query: q, Segment: s}, true, lacking-1
+				places[i], has[i] = gateway.Place{Query: q, Segment: s}, true
 				if _, isChosen := slices.BinarySearch(chosen, s); isChosen {
 					places[i].Map = m
 				}
 			}
 		}
+		choice.IDs = lacking
+		lacking = choice.Lost(m.Map)
 	}
 	return slices.DeleteFunc(places, func(p gateway.Place) bool { return p.Map == nil }), nil
 }

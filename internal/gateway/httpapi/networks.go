@@ -19,7 +19,6 @@ import (
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/networkfiles"
-	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/mistake"
 	"github.com/gridline/gridline/internal/model/view"
@@ -44,7 +43,8 @@ const (
 type networkHandlers struct {
 	backend *backend
 	history *historyHandlers
-	store   store.Store
+	alerts  *alertHandlers
+	files   networkfiles.Copies
 }
 
 func (h *networkHandlers) register(rs *routes) {
@@ -52,7 +52,7 @@ func (h *networkHandlers) register(rs *routes) {
 	register(rs, operation{
 		route: "PUT /v1/networks/{id}", right: Manage, changes: true, id: "put-network", summary: "Make a road network, or give it a new version",
 		details: "The reply comes once the map is durable. The same body again is harmless. Queries on the network take up a new version without missing a window. " +
-			"A map that is malformed, or too large for some node, is refused, and the running one stays. A segment's history is incomplete for the time of a version that lacks it. " +
+			"A map that is malformed, or too large for some node, is refused, and the running one stays. While a version lacks a segment, its history is incomplete, and streams and rules that name it get gaps. " +
 			"A query on a network takes no area, width_m, direction, heading_deg, limit_mps or mixed_with. Without thresholds_mps, each segment has its limit as its threshold.",
 		maxBody: maxMapBytes, unchecked: true, streamed: content[givenMap](rs, "", "application/json"),
 		replies: map[string]*huma.Response{"201": content[api.Network](rs, "The network is new.", "application/json")},
@@ -93,11 +93,19 @@ func (h *networkHandlers) put(ctx context.Context, in *mapRequest) (*putReply[ap
 	if err != nil {
 		return nil, err
 	}
-	body, err := readMap(ctx, in)
+	body, leftHand, err := readMap(ctx, in)
 	endTurn(ctx)
+	if err == nil {
+		err = h.backend.catchUpToWrite(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
+	present, settings, err := h.backend.presentNetwork(in.ID)
+	if err != nil {
+		return nil, err
+	}
+	body.AccuracyM, body.LeftHand = cmp.Or(body.AccuracyM, settings.AccuracyM), *cmp.Or(leftHand, &settings.LeftHand)
 	if err := streets.Check(body.Streets.Features); err != nil {
 		return nil, invalid("body.streets", "the map is not usable: %v", err)
 	}
@@ -114,10 +122,13 @@ func (h *networkHandlers) put(ctx context.Context, in *mapRequest) (*putReply[ap
 	put.Version = view.NetworkVersion{
 		Version: m.Version(), Segments: m.Segments(), AccuracyM: m.Options().AccuracyM, LeftHand: body.LeftHand, MapBytes: m.Bytes(), MatcherBytes: matcher.Bytes(),
 	}
+	if refusal := put.Forbidden(present); refusal != nil && !put.Repeats(present) {
+		return nil, refusal
+	}
 	principal.ChargeStore(m.Bytes())
-	// The file comes first, so that no row names a map which the store lacks. Writing it again mends a store that has lost it.
+	// The files come first, so that no row names a map that has fewer than two copies. Writing it again mends a store that has lost it.
 	_, err = useStore(ctx, h.history, func(ctx context.Context, _ *history.History) (*struct{}, error) {
-		return nil, networkfiles.Write(ctx, h.store, m)
+		return nil, h.files.Write(ctx, m)
 	})
 	if err != nil {
 		return nil, err
@@ -126,7 +137,43 @@ func (h *networkHandlers) put(ctx context.Context, in *mapRequest) (*putReply[ap
 	if err != nil {
 		return nil, err
 	}
-	return &putReply[api.Network]{putStatus(reply.NetworkIsNew), shownNetwork(*reply.Network, false)}, nil
+	shown := shownNetwork(*reply.Network, false)
+	if principal.Has(Read) {
+		_ = h.backend.catchUp(ctx) // Failing that, the rules that this gateway knows are named.
+		shown.Lost = h.lostBy(in.ID, m)
+	}
+	return &putReply[api.Network]{putStatus(reply.NetworkIsNew), shown}, nil
+}
+
+// lostBy returns the rules on a network that name segments which a map lacks, or nil if there are none.
+func (h *networkHandlers) lostBy(network string, m *roads.Map) *api.Lost {
+	var lost api.Lost
+	queries, _ := inspect(h.backend, func(node.Now) []*gateway.Network { return h.backend.Networks() })
+	for _, rule := range h.alerts.list() {
+		isIts := func(n *gateway.Network) bool { return n.Query.ID == rule.Query && n.Query.Network == network }
+		choice := gateway.Choice{IDs: rule.Segments}
+		if ids := choice.Lost(m); len(ids) > 0 && slices.ContainsFunc(queries, isIts) {
+			lost.Rules, lost.Segments = append(lost.Rules, rule.ID), append(lost.Segments, ids...)
+		}
+	}
+	if lost.Rules == nil {
+		return nil
+	}
+	slices.Sort(lost.Segments)
+	lost.Segments = slices.Compact(lost.Segments)
+	return &lost
+}
+
+// presentNetwork returns the row of a network, if it has one, and the settings that a put keeps unless it gives others.
+func (b *backend) presentNetwork(name string) (n view.Network, settings view.NetworkVersion, _ error) {
+	err := b.do(func(node.Now) error {
+		n, settings = b.View().Networks[name], view.NetworkVersion{AccuracyM: api.DefaultAccuracyM, LeftHand: streets.KeepsLeft(b.View().Cluster.TimeZone)}
+		return nil
+	})
+	if n.Exists() {
+		settings = n.Newest()
+	}
+	return n, settings, err
 }
 
 func optionsOf(m *api.NetworkMap) roads.Options {
@@ -147,10 +194,10 @@ func cornersOf(features []api.Street) area.Area {
 	return area.Area{{{box.Min, box.Max}}}
 }
 
-// readMap refuses a body at its first fault, or as soon as it is too large.
-func readMap(ctx context.Context, in *mapRequest) (body api.NetworkMap, _ error) {
+// readMap refuses a body at its first fault, or as soon as it is too large. An accuracy that is not given is 0, and a side is nil.
+func readMap(ctx context.Context, in *mapRequest) (body api.NetworkMap, leftHand *bool, _ error) {
 	if in.size > maxMapBytes {
-		return body, mapTooLarge("it has over %d bytes", maxMapBytes)
+		return body, leftHand, mapTooLarge("it has over %d bytes", maxMapBytes)
 	}
 	text := &io.LimitedReader{R: in.body, N: maxStreetBytes}
 	decoder := jsontext.NewDecoder(text)
@@ -167,7 +214,7 @@ func readMap(ctx context.Context, in *mapRequest) (body api.NetworkMap, _ error)
 		}
 		return reserve(ctx, more)
 	}
-	body.Streets.Type, body.AccuracyM = "FeatureCollection", api.DefaultAccuracyM
+	body.Streets.Type = "FeatureCollection"
 	field := "body"
 	err := streets.DecodeObject(decoder, func(key string) (err error) {
 		field = "body." + key
@@ -183,7 +230,7 @@ func readMap(ctx context.Context, in *mapRequest) (body api.NetworkMap, _ error)
 			body.AccuracyM = *cmp.Or(given, &body.AccuracyM)
 			return nil
 		case "left_hand":
-			if jsonv2.UnmarshalDecode(decoder, &body.LeftHand) != nil {
+			if jsonv2.UnmarshalDecode(decoder, &leftHand) != nil {
 				return errors.New("want true or false")
 			}
 			return nil
@@ -192,24 +239,24 @@ func readMap(ctx context.Context, in *mapRequest) (body api.NetworkMap, _ error)
 	})
 	if err == nil {
 		if _, after := decoder.ReadToken(); after != io.EOF {
-			return body, refuse(http.StatusBadRequest, "body", "something follows the map")
+			return body, leftHand, refuse(http.StatusBadRequest, "body", "something follows the map")
 		}
-		return body, nil
+		return body, leftHand, nil
 	}
 	_, isProblem := errors.AsType[huma.StatusError](err)
 	_, isOverLimit := errors.AsType[*http.MaxBytesError](err)
 	_, isSyntax := errors.AsType[*jsontext.SyntacticError](err)
 	switch {
 	case isProblem:
-		return body, err
+		return body, leftHand, err
 	case isOverLimit:
-		return body, mapTooLarge("this token may not send so much")
+		return body, leftHand, mapTooLarge("this token may not send so much")
 	case text.N == 0:
-		return body, mapTooLarge("one of its features, or a member beside them, has over %d bytes", maxStreetBytes)
+		return body, leftHand, mapTooLarge("one of its features, or a member beside them, has over %d bytes", maxStreetBytes)
 	case isSyntax || errors.Is(err, io.EOF):
-		return body, refuse(http.StatusBadRequest, field, "%v", err)
+		return body, leftHand, refuse(http.StatusBadRequest, field, "%v", err)
 	}
-	return body, invalid(field, "%v", err)
+	return body, leftHand, invalid(field, "%v", err)
 }
 
 func mapTooLarge(format string, args ...any) error {
@@ -281,7 +328,7 @@ func (h *networkHandlers) getMap(ctx context.Context, in *struct {
 			Credit   string       `json:"credit,omitempty"`
 		} `json:"streets"`
 		AccuracyM float64 `json:"accuracy_m"`
-		LeftHand  bool    `json:"left_hand,omitempty"`
+		LeftHand  bool    `json:"left_hand"`
 	}
 	frame.Streets.Type, frame.Streets.Features, frame.Streets.Total, frame.Streets.Credit = "FeatureCollection", []api.Street{}, m.StreetCount(), o.Credit
 	frame.AccuracyM, frame.LeftHand = o.AccuracyM, o.LeftHand
@@ -309,13 +356,19 @@ func (h *networkHandlers) delete(ctx context.Context, in *Named) (*struct{}, err
 
 // mapOf returns a version's map. It reads the store unless some query's answers are on that version.
 func (h *historyHandlers) mapOf(ctx context.Context, version string) (*gateway.Map, error) {
+	return h.mapWithAny(ctx, version, nil)
+}
+
+// mapWithAny is mapOf for a search among many maps. If ids are given, it may return nil for a map that has none of those segments, which
+// then takes none of the request's memory.
+func (h *historyHandlers) mapWithAny(ctx context.Context, version string, ids []string) (*gateway.Map, error) {
 	if m, _ := inspect(h.backend, func(node.Now) *gateway.Map { return h.backend.Map(version) }); m != nil {
 		return m, nil
 	}
 	m, err := readStore(ctx, h, func(ctx context.Context, _ *history.History) (*roads.Map, error) {
 		return networkfiles.Read(ctx, h.Store, version)
 	})
-	if err != nil {
+	if err != nil || ids != nil && !slices.ContainsFunc(ids, func(id string) bool { _, has := m.Find(id); return has }) {
 		return nil, err
 	}
 	return gateway.NewMap(m), reserve(ctx, m.Bytes())

@@ -37,7 +37,7 @@ func (r *harness) putNetwork(put *control.NetworkPut) (*view.Network, bool) {
 	n, known := r.view.Networks[put.Name]
 	if !known || n.Newest().Version != put.Version.Version {
 		put.Version.CreatedMS, put.Version.Since = int64(len(n.Versions)), testStart+20
-		n.Name, n.Versions = put.Name, append(slices.Clip(n.Versions), put.Version)
+		n.Name, n.Owner, n.Versions = put.Name, put.Owner, append(slices.Clip(n.Versions), put.Version)
 		r.swap(&control.RecordWrite{Key: view.NetworkPrefix + put.Name, Value: n.Encode()})
 	}
 	return &n, !known

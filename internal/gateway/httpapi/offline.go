@@ -31,11 +31,14 @@ func Normalize(q *api.Query, c *city.City) error {
 	return json.Unmarshal(compiled.Request, q)
 }
 
-// ReadMap reads and checks a network's map, and returns the version that it would get.
+// ReadMap reads and checks a network's map, and returns the version that it would get. A file is the whole truth about its
+// network, so settings that it leaves out are fixed, and not taken from the cluster.
 func ReadMap(text io.Reader) (m api.NetworkMap, version string, err error) {
-	if m, err = readMap(context.Background(), &mapRequest{body: text}); err != nil {
+	m, leftHand, err := readMap(context.Background(), &mapRequest{body: text})
+	if err != nil {
 		return m, "", inWords(err)
 	}
+	m.AccuracyM, m.LeftHand = cmp.Or(m.AccuracyM, api.DefaultAccuracyM), leftHand != nil && *leftHand
 	version, err = roads.VersionOf(m.Streets.Features, optionsOf(&m))
 	return m, version, err
 }

@@ -101,7 +101,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		history,
 		&travelHandlers{backend: b, history: history},
 		&bottleneckHandlers{backend: b, history: history},
-		&networkHandlers{backend: b, history: history, store: o.History},
+		&networkHandlers{backend: b, history: history, alerts: s.alerts, files: networkfiles.Copies{Own: o.OwnMaps, Shared: o.History}},
 		&findHandlers{backend: b, streets: cmp.Or(o.Streets, &streets.Map{}), ranker: &ranker{backend: b}},
 		questions,
 		&answerHandlers{backend: b},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/roads"
@@ -17,6 +18,21 @@ type Copies struct {
 	Shared store.Store // the store of history
 }
 
+// unlistedFor is how long a node keeps its copy of a map that no network lists, since the put of that map may still be under way.
+const unlistedFor = 15 * time.Minute
+
+// Write stores a map durably in both places.
+func (c Copies) Write(ctx context.Context, m *roads.Map) error {
+	file, err := m.Encode()
+	if err == nil {
+		err = c.Shared.Write(ctx, nameOf(m.Version()), file)
+	}
+	if err == nil && c.Own != nil {
+		err = c.Own.Write(ctx, nameOf(m.Version()), file)
+	}
+	return err
+}
+
 // Read loads a version's map from the node's folder, or else from the store.
 func (c Copies) Read(ctx context.Context, version string) (*roads.Map, error) {
 	if c.Own != nil {
@@ -27,13 +43,13 @@ func (c Copies) Read(ctx context.Context, version string) (*roads.Map, error) {
 	return Read(ctx, c.Shared, version)
 }
 
-// Keep copies each version's file to the place that lacks it, and removes the node's copies of other versions.
+// Keep copies each version's file to the place that lacks it, and removes the node's old copies of other versions.
 // A version that both lack is no error here: whoever needs it reports that.
 func (c Copies) Keep(ctx context.Context, versions []string) error {
-	entries, err := c.Own.List(ctx, Folder)
-	for _, e := range entries {
-		if !slices.Contains(versions, e.Name) {
-			err = errors.Join(err, Remove(ctx, c.Own, e.Name))
+	old, err := StoredBefore(ctx, c.Own, time.Now().Add(-unlistedFor))
+	for _, version := range old {
+		if !slices.Contains(versions, version) {
+			err = errors.Join(err, Remove(ctx, c.Own, version))
 		}
 	}
 	for _, version := range versions {

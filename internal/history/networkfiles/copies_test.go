@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history/store"
@@ -39,6 +40,12 @@ func TestAMapOutlastsTheLossOfEitherCopy(t *testing.T) {
 	_, err = c.Read(ctx, version)
 	must(err)
 
+	must(c.Write(ctx, m))
+	must(c.Keep(ctx, nil))
+	_, err = Read(ctx, c.Own, version) // Its put may be under way.
+	must(err)
+
+	must(os.Chtimes(filepath.Join(own, nameOf(version)), time.Time{}, time.Now().Add(-2*unlistedFor)))
 	must(c.Keep(ctx, nil))
 	if _, err := Read(ctx, c.Own, version); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("the copy of a version that no network has gives %v", err)

@@ -25,11 +25,7 @@ func nameOf(version string) string { return path.Join(Folder, version, fileName)
 
 // Write stores a map durably.
 func Write(ctx context.Context, s store.Store, m *roads.Map) error {
-	file, err := m.Encode()
-	if err != nil {
-		return err
-	}
-	return s.Write(ctx, nameOf(m.Version()), file)
+	return Copies{Shared: s}.Write(ctx, m)
 }
 
 // Read loads a version's map, which takes about half a second for a million segments. The error matches fs.ErrNotExist if the store lacks it.

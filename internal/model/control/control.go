@@ -132,6 +132,19 @@ type NetworkPut struct {
 	Version     view.NetworkVersion
 }
 
+// Repeats reports whether a network has the put's version already. Anybody may put that again.
+func (p *NetworkPut) Repeats(n view.Network) bool {
+	return n.Exists() && n.Newest().Version == p.Version.Version
+}
+
+// Forbidden returns why the put's token may not change a network, or nil.
+func (p *NetworkPut) Forbidden(n view.Network) *Failure {
+	if !n.Exists() || n.Owner == p.Owner || p.Administers {
+		return nil
+	}
+	return ErrForbidden.WithDetail("network %q was made with another token, so this needs the right to administer", n.Name)
+}
+
 // A RecordWrite sets a record, or deletes it if Value is empty.
 type RecordWrite struct {
 	Key   string

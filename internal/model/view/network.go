@@ -38,6 +38,9 @@ type NetworkVersion struct {
 	Since     reading.Second `json:"since"` // some seconds later, by when the nodes have loaded it
 }
 
+// Exists reports whether there is such a network, and it is not deleted.
+func (n Network) Exists() bool { return len(n.Versions) > 0 && !n.Deleted }
+
 // Newest returns the version that a new query gets.
 func (n Network) Newest() NetworkVersion { return n.Versions[len(n.Versions)-1] }
 

@@ -202,14 +202,17 @@ class Client:
         return [Query.from_json(q) for q in self.request("POST", "/v1/queries", body, timeout_s=60)["queries"]]
 
     def put_network(
-        self, name: str, streets: Mapping[str, Any] | str | os.PathLike[str] | None = None, *, accuracy_m: float | None = None, left_hand: bool = False
+        self, name: str, streets: Mapping[str, Any] | str | os.PathLike[str] | None = None, *, accuracy_m: float | None = None, left_hand: bool | None = None
     ) -> dict[str, Any]:
         """Makes a road network, or gives it a new map, and returns its `version` and its number of `segments`.
 
-        `streets` is a GeoJSON FeatureCollection as `gridline init` writes it, or its file. By default they are those that the cluster was started with.
-        `accuracy_m` is the standard deviation of the readings' positions, by default 8.
+        `streets` is a GeoJSON FeatureCollection as `gridline init` writes it, or its file. `accuracy_m` is the standard deviation of the readings' positions.
+        What is not given stays as the network has it. A new one gets the streets that the cluster was started with, 8 m, and the side of the city's time zone.
+        If rules name segments that the map lacks, `lost` lists both.
         """
-        if streets is None:
+        if streets is None and any(network["name"] == name for network in self.networks()):
+            streets = self.request("GET", _path(name, "networks") + "/map", timeout_s=_MAP_TIMEOUT_S)["streets"]
+        elif streets is None:
             streets = self.request("GET", "/v1/streets", timeout_s=_MAP_TIMEOUT_S)
         elif not isinstance(streets, Mapping):
             streets = json.loads(Path(streets).read_bytes())

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -19,6 +20,7 @@ type watchedNetwork struct {
 	of       *gateway.Map
 	query    *gateway.Query
 	segments []roads.Segment // the map's segments that the rule selects
+	lost     []string        // the segments that it names, and the map lacks. They lack data until the rule is changed.
 
 	quiet   map[string]int // the segments that have no match, by the name of their state
 	lacking int            // how many segments have an episode of missing data
@@ -39,15 +41,20 @@ func (w *rule) judgeTable(now node.Now, whole *gateway.Event) int {
 	}
 	if n.of != whole.Table.Map || n.query != q {
 		choice := gateway.Choice{IDs: w.Segments, Selector: w.selector}
-		n.of, n.query, n.segments = whole.Table.Map, q, choice.Among(q, whole.Table.Map)
+		n.of, n.query, n.segments, n.lost = whole.Table.Map, q, choice.Among(q, whole.Table.Map), choice.Lost(whole.Table.Map.Map)
 	}
 	clear(n.quiet)
 	n.tables++
 	room, othersLack := maxLacking-n.lacking, false
 	n.lacking = 0
 	if w.Bottleneck {
-		othersLack = w.judgeBottlenecks(now, n, whole)
+		othersLack = w.judgeBottlenecks(now, n, whole) || len(n.lost) > 0
+		n.quiet[api.NoData] += len(n.lost)
 	} else {
+		for _, id := range n.lost {
+			r.row.SetLost(whole, id)
+			othersLack = w.judgeRow(now, n, &r.row, &room) || othersLack
+		}
 		for _, segment := range w.sift(n, whole) {
 			r.rows.Read(whole, segment, &r.row)
 			othersLack = w.judgeRow(now, n, &r.row, &room) || othersLack
