@@ -25,7 +25,7 @@ def test_a_batch_loses_the_rows_that_would_be_dropped_one_by_one(seed: int) -> N
                 gap = not any(row["query"] == str(query) for row in rows) and draw.random() < 0.3
                 rows.append({
                     "query": str(query), "generation": 5 if query % 4 else draw.choice([4, 5, 5, 6]), "status": "gap" if gap else "ok",
-                    "end_ms": 1000 * end, "first_end_ms": 1000 * (end - 3) if gap else None,
+                    "end_ms": 1000 * end, "first_end_ms": 1000 * (end - 3) if gap else None, "reason": "relabelled" if gap and end % 2 else None,
                 })
         got = together.advance(pa.RecordBatch.from_pylist(rows, WHOLE), stated).select(SCHEMA.names).to_pylist()
         assert got == [row for row in rows if apart[row["query"]].advance(row, stated)]

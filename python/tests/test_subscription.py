@@ -80,5 +80,6 @@ def test_a_gateway_that_was_not_told_the_position_cannot_take_a_changed_query_ba
 
 def test_a_window_that_was_cut_short_goes_on_in_the_next_generation() -> None:
     position = Position()
-    rows = [{"generation": generation, "status": "ok", "end_ms": 5000, "network_version": "v", "rows_left": left} for generation, left in [(1, 2), (2, 2), (2, 1), (2, 0)]]
+    window = {"status": "ok", "end_ms": 5000, "network_version": "v"}
+    rows = [window | {"generation": generation, "rows_left": left} for generation, left in [(1, 2), (2, 2), (2, 1), (2, 0)]]
     assert [position.is_new(row, True) for row in rows] == [True, False, True, True]
