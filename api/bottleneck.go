@@ -19,6 +19,7 @@ type Bottleneck struct {
 	AtLeast   bool  `json:"at_least,omitempty" doc:"It may have begun earlier. The gateway looks back six hours, as far as it has answers and history."`
 
 	Events    int     `json:"events,omitempty" doc:"In a period: how many there were."`
+	Thin      bool    `json:"thin,omitempty" doc:"In a period: few vehicles reported from it, so it was judged by quarter hours. Its times are rough, and parts may be missing."`
 	LostHours float64 `json:"lost_hours,omitempty" doc:"In a period, which is ranked by it: delay times hours. If every vehicle reports each second, it is the vehicle-hours lost."`
 }
 
@@ -29,4 +30,5 @@ type Bottlenecks struct {
 	StartMS     int64        `json:"start_ms" doc:"The start of the window or period."`
 	EndMS       int64        `json:"end_ms" doc:"Its end."`
 	Covered     float64      `json:"covered" doc:"The share of the chosen segments that do not lack data, or of their bins that history has. The others may hide bottlenecks."`
+	Unjudged    int          `json:"unjudged,omitempty" doc:"In a period: the quarter hours of further queues, from which too few vehicles reported to tell whether they were bottlenecks."`
 }

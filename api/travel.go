@@ -3,10 +3,10 @@ package api
 // Why a TravelTime has no estimate.
 const (
 	TravelNoData      = "no_data"      // a segment's answer is missing, incomplete or stale
-	TravelBlocked     = "blocked"      // a segment's vehicles stand, or none gets past a jam
+	TravelBlocked     = "blocked"      // a segment's vehicles stand, or none gets past a jam that hardly moves
 	TravelChanging    = "changing"     // a queue has just formed or cleared, so the window's mean does not hold now
 	TravelMixed       = "mixed"        // a segment has a queue, which may be another road's
-	TravelFewReadings = "few_readings" // under half of the length has readings, or a segment has only one vehicle's stop
+	TravelFewReadings = "few_readings" // under half of the length has readings, or a segment has only one vehicle's stop, or none beyond a jam
 )
 
 // TravelReasonText puts why there is no estimate in words for people.
@@ -71,7 +71,8 @@ type TravelTimes struct {
 	QuarterHours int            `json:"quarter_hours" doc:"How many have an estimate."`
 	Without      map[string]int `json:"without,omitempty" doc:"How many have none, by the reason, or by doubt if readings may be missing. Blocked ones count as the slowest in percentiles, and the others are left out."`
 
-	MeanS             *float64 `json:"mean_s,omitempty" doc:"Of those that have an estimate."`
+	MeanS             *float64 `json:"mean_s,omitempty" doc:"Of those that have an estimate, and of the blocked ones by their measured speeds."`
+	MeanAtLeast       bool     `json:"mean_at_least,omitempty" doc:"Some were blocked, or left out for a queue that may be another road's. So the mean, the delay and the travel time index may be too low."`
 	DelayS            *float64 `json:"delay_s,omitempty" doc:"The mean less free_flow_s, or 0."`
 	P50S              *float64 `json:"p50_s,omitempty" doc:"The median of the quarter hours' estimates. It needs 20 of them."`
 	P80S              *float64 `json:"p80_s,omitempty" doc:"The 80th percentile of the quarter hours' estimates. It needs 20 of them."`

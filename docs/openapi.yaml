@@ -777,6 +777,11 @@ components:
           description: "When its segments began to be slow. In a period: when the event with the worst queue began."
           format: int64
           type: integer
+        thin:
+          description: "In a period: few vehicles reported from it, so it was judged by quarter hours. Its times are rough, and parts may be missing."
+          type:
+            - boolean
+            - "null"
       required:
         - head
         - name
@@ -812,6 +817,12 @@ components:
           description: How many there are, which may be more than the limit.
           format: int64
           type: integer
+        unjudged:
+          description: "In a period: the quarter hours of further queues, from which too few vehicles reported to tell whether they were bottlenecks."
+          format: int64
+          type:
+            - integer
+            - "null"
       required:
         - bottlenecks
         - total
@@ -4559,8 +4570,13 @@ components:
           type:
             - number
             - "null"
+        mean_at_least:
+          description: Some were blocked, or left out for a queue that may be another road's. So the mean, the delay and the travel time index may be too low.
+          type:
+            - boolean
+            - "null"
         mean_s:
-          description: Of those that have an estimate.
+          description: Of those that have an estimate, and of the blocked ones by their measured speeds.
           format: double
           type:
             - number
@@ -4651,8 +4667,13 @@ components:
           type:
             - number
             - "null"
+        mean_at_least:
+          description: Some were blocked, or left out for a queue that may be another road's. So the mean, the delay and the travel time index may be too low.
+          type:
+            - boolean
+            - "null"
         mean_s:
-          description: Of those that have an estimate.
+          description: Of those that have an estimate, and of the blocked ones by their measured speeds.
           format: double
           type:
             - number
@@ -11745,7 +11766,7 @@ paths:
       summary: Find the route between two ends
   /v1/queries/{id}/travel-time:
     get:
-      description: It is that of the newest window. With from_ms and to_ms the reply is a list, which has one for each step of history. Its steps times its segments may be ten million.
+      description: It is that of the newest window. With from_ms and to_ms the reply is a list, which has one for each step of history that days and hours choose. Its steps times its segments may be ten million.
       operationId: travel-time
       parameters:
         - in: path

@@ -334,7 +334,7 @@ func (c *alertShowCommand) Run(ctx context.Context, apiClient *client.Client) er
 			}
 			fmt.Fprintf(w, "%s\t%s\n", printable(placeID(q.Query, q.Segment)), q.State)
 		}
-		if m := a.Matches; m != nil && m.Firing+m.Pending+m.NoData+m.NoVerdict > len(a.Queries) {
+		if m := a.Matches; m != nil && len(a.Queries) > 0 && m.Firing+m.Pending+m.NoData+m.NoVerdict > len(a.Queries) {
 			fmt.Fprintf(w, "These are the first %d.\n", len(a.Queries))
 		}
 	})

@@ -50,6 +50,9 @@ func (c *bottlenecksCommand) Run(ctx context.Context, apiClient *client.Client) 
 		if list.Covered < 1 {
 			fmt.Fprintf(w, " Only %.4g%% of the data is there, so there may be more.", 100*list.Covered)
 		}
+		if list.Unjudged > 0 {
+			fmt.Fprintf(w, " Too few vehicles reported to judge %s.", counted(list.Unjudged, "more quarter hour of a queue", "more quarter hours of queues"))
+		}
 		fmt.Fprintln(w)
 		if len(list.Bottlenecks) > 0 && period == nil {
 			c.printNewest(w, list.Bottlenecks)
@@ -89,8 +92,12 @@ func (c *bottlenecksCommand) printNewest(w *tabwriter.Writer, list []api.Bottlen
 func printPastBottlenecks(w *tabwriter.Writer, list []api.Bottleneck) {
 	fmt.Fprintln(w, "\nHEAD\tTIMES\tIN ALL\tLOST HOURS\tWORST BEGAN\tLENGTH\tCOST A VEHICLE\tID")
 	for _, b := range list {
+		lasted := minutes(new(float64(b.DurationS)))
+		if b.Thin {
+			lasted = "about " + lasted + ", from few vehicles"
+		}
 		fmt.Fprintf(w, "%s\t%d\t%s\t%.3g\t%s\t%.0f m\t%s\t%s\n",
-			b.Name, b.Events, minutes(new(float64(b.DurationS))), b.LostHours, localTime(b.StartMS).Format(time.DateTime), b.LengthM, costOf(&b), b.Head)
+			b.Name, b.Events, lasted, b.LostHours, localTime(b.StartMS).Format(time.DateTime), b.LengthM, costOf(&b), b.Head)
 	}
 	fmt.Fprintln(w, "\nLost hours are those of the reporting vehicles, if each reports every second. If each reports every 30 s, multiply them by 30.")
 }

@@ -32,5 +32,13 @@ func (v pageTest) planATrip() {
 	if address := v.run("location.hash"); strings.Count(address, "through=24.9") != 2 {
 		v.t.Errorf("the address is %s", address)
 	}
+	first := v.run("location.hash")
+	v.do(chromedp.MouseClickXY(1000, 400))
+	v.sees("#travel-time", "Now click where it ends")
+	v.do(chromedp.MouseClickXY(900, 500))
+	v.sees("#travel-time", `km by|m by`)
+	if address := v.run("location.hash"); strings.Count(address, "through=") != 2 || address == first {
+		v.t.Errorf("after a second route, the address is %s", address)
+	}
 	v.click("#show-traffic")
 }

@@ -105,7 +105,7 @@ func (c *travelCommand) Run(ctx context.Context, apiClient *client.Client) error
 		t, err = apiClient.TravelTime(ctx, trip)
 		reply, times = t, []api.TravelTime{t}
 	case c.Step != 0:
-		times, err = apiClient.TravelTimes(ctx, trip, *period)
+		times, err = c.times(ctx, apiClient, trip, *period)
 		reply = times
 	default:
 		r, err = apiClient.Reliability(ctx, trip, *period)
@@ -131,6 +131,19 @@ func (c *travelCommand) Run(ctx context.Context, apiClient *client.Client) error
 			printTravelTimes(w, times, nameOf)
 		}
 	})
+}
+
+// times asks for each run of steps of one length, since a day on which the clocks change has another.
+func (c *travelCommand) times(ctx context.Context, apiClient *client.Client, trip client.Trip, whole api.Period) ([]api.TravelTime, error) {
+	zone, err := c.zone()
+	all := []api.TravelTime{}
+	for part := whole; err == nil && part.FromMS < whole.ToMS; part.FromMS = part.ToMS {
+		part.StepS, part.ToMS = equalSteps(time.UnixMilli(part.FromMS).In(zone), whole.ToMS, whole.StepS)
+		var times []api.TravelTime
+		times, err = apiClient.TravelTimes(ctx, trip, part)
+		all = append(all, times...)
+	}
+	return all, err
 }
 
 // segmentNamer returns a function that gives a segment's name, or failing that its id.
@@ -190,8 +203,12 @@ func printReliability(w *tabwriter.Writer, r *api.Reliability) {
 		for _, reason := range slices.Sorted(maps.Keys(p.Without)) {
 			without = append(without, fmt.Sprint(p.Without[reason], " ", strings.ReplaceAll(reason, "_", " ")))
 		}
-		fmt.Fprintf(w, "%s %s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\n", p.Days, p.Hours, minutes(p.MeanS), minutes(p.DelayS), minutes(p.P50S), minutes(p.P80S), minutes(p.P95S),
-			index(p.TravelTimeIndex), index(p.PlanningTimeIndex), index(p.LOTTR), p.QuarterHours, strings.Join(without, ", "))
+		floor := ""
+		if p.MeanAtLeast {
+			floor = "at least "
+		}
+		fmt.Fprintf(w, "%s %s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\n", p.Days, p.Hours, floor+minutes(p.MeanS), floor+minutes(p.DelayS), minutes(p.P50S), minutes(p.P80S), minutes(p.P95S),
+			floor+index(p.TravelTimeIndex), index(p.PlanningTimeIndex), index(p.LOTTR), p.QuarterHours, strings.Join(without, ", "))
 	}
 	fmt.Fprintln(w, "\nTTI is the mean, and PTI p95, over the time at the limits. LOTTR is p80 over p50, and is reliable under 1.5. A figure needs 20 quarter hours.")
 }

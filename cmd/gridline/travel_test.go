@@ -1,7 +1,9 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -44,18 +46,32 @@ func TestAnOfficeFindsItsMorningQueueAndWhatThatCostsARoute(t *testing.T) {
 	run("history import " + file)
 	period := fmt.Sprintf(" --tz UTC --from %sT06:00 --to %sT10:00", monday.Format(time.DateOnly), monday.AddDate(0, 0, 1).Format(time.DateOnly))
 	for command, want := range map[string]string{
-		"travel quay hill":                             `(?s)^1368 m by Ring Road. It takes 55s at the limits.\nIt begins on Ring Road eastbound.*, and ends on Ring Road eastbound.*estimates`,
-		"travel quay hill" + period:                    `mon-fri 6-10 +1m31s +37s +55s +3m21s +3m21s +1.67 +3.67 +3.65 +32 `,
-		"travel 5.1,52.1 5.11,52.1 --step 1h" + period: `(?s)^684 m.*07:00:00 +27s +0s +1.00.*08:00:00 +2m17s +1m49s +5.00`,
-		"bottlenecks" + period:                         `(?s)^1 bottleneck was found.\n.*Ring Road eastbound.* 2 +2h0m0s .* 07:00:00 +912 m +2m26s`,
-		"bottlenecks --hours 8-7" + period:             `^0 bottlenecks were found.\n$`,
-		"bottlenecks -l road=minor" + period:           `^0 bottlenecks`,
+		"travel quay hill":                                `(?s)^1368 m by Ring Road. It takes 55s at the limits.\nIt begins on Ring Road eastbound.*, and ends on Ring Road eastbound.*estimates`,
+		"travel quay hill" + period:                       `mon-fri 6-10 +1m31s +37s +55s +3m21s +3m21s +1.67 +3.67 +3.65 +32 `,
+		"travel 5.1,52.1 5.11,52.1 --step 1h" + period:    `(?s)^684 m.*07:00:00 +27s +0s +1.00.*08:00:00 +2m17s +1m49s +5.00`,
+		"travel quay hill --step 1h --hours 7-8" + period: `NOTE\n[^\n]* 07:00:00 [^\n]*\n[^\n]* 07:00:00 [^\n]*\n$`,
+		"travel quay hill --step 1d --tz Europe/Amsterdam --from 2026-10-24 --to 2026-10-27": `(?s)10-24 00:00:00.*10-25 00:00:00.*10-26 00:00:00`,
+		"bottlenecks" + period:                                                     `(?s)^1 bottleneck was found.\n.*Ring Road eastbound.* 2 +2h0m0s .* 07:00:00 +912 m +2m26s`,
+		"bottlenecks --hours 8-7" + period:                                         `^0 bottlenecks were found.\n$`,
+		"bottlenecks -l road=minor" + period:                                       `^0 bottlenecks`,
 		"alert add queues --bottleneck --min-length 500 --below-share-of-usual 60": `has a bottleneck of 500 m or more below 60% of the usual speeds\. 7 segments`,
 		"alert add slow -q streets --below-share-of-usual 60":                      `mean by time of streets is below 60% of what is usual`,
 	} {
 		if got := run(command); !regexp.MustCompile(want).MatchString(got) {
 			t.Errorf("%s printed no %s:\n%s", command, want, got)
 		}
+	}
+	delay := func(period string) float64 {
+		var worst struct{ Ranking []struct{ Delay float64 } }
+		check(t, json.Unmarshal([]byte(run("worst --json"+period)), &worst))
+		return worst.Ranking[0].Delay
+	}
+	day := monday.Format(time.DateOnly)
+	if chosen, alone := delay(period+" --days mon --hours 7-8"), delay(" --tz UTC --from "+day+"T07:00 --to "+day+"T08:00"); math.Abs(chosen/alone-1) > 0.05 {
+		t.Errorf("an hour that is chosen from a period has the delay %v, and by itself %v", chosen, alone)
+	}
+	if shown := run("alert show slow"); strings.Contains(shown, "the first 0") {
+		t.Error(shown)
 	}
 	mustRefuse(t, "travel -75.5,39.7 hill --dir "+r.Dir, "no street is within 200 m of longitude -75.5")
 	mustRefuse(t, "travel hill quay --dir "+r.Dir, "no way")

@@ -142,6 +142,7 @@ func Prefetch(events []Event) {
 // A Step holds the further fields of an answer from history, which is about one step of a period and not about a window.
 type Step struct {
 	Start           reading.Second
+	Seconds         int // that the request's days and hours choose of it, or 0 for all
 	CutoffMS        int64
 	Imported        float64
 	MostInStop      int // as in history.Answer, or 0 if it is not known
@@ -171,6 +172,14 @@ func (e *Event) Start() reading.Second {
 	return e.Answer.End - reading.Second(e.Query.Window)
 }
 
+// Seconds is for how long the event's readings were taken. Every rate is over this time.
+func (e *Event) Seconds() int {
+	if e.Step != nil && e.Step.Seconds > 0 {
+		return e.Step.Seconds
+	}
+	return int(e.Answer.End - e.Start())
+}
+
 // CutoffMS is the time by which the readings of the event's window were due.
 func (e *Event) CutoffMS() int64 {
 	if e.Step != nil {
@@ -188,7 +197,7 @@ func (e *Event) Standing() (share float64, known bool) {
 
 // Evidence returns what is left of an answer without one vehicle's stop.
 func (e *Event) Evidence() answer.Evidence {
-	seconds := int(e.Answer.End - e.Start())
+	seconds := e.Seconds()
 	if e.Step != nil && e.Step.MostInStop > 0 {
 		return e.Answer.EvidenceWithin(seconds, e.Step.MostInStop)
 	}

@@ -22,7 +22,7 @@ func (e *Event) Traffic() (t travel.Traffic) {
 	case a.Status == answer.Withheld:
 		t.State = travel.Withheld
 	default:
-		t = travel.TrafficOf(a, e.Evidence(), e.Query.Weight, int(a.End-e.Start()))
+		t = travel.TrafficOf(a, e.Evidence(), e.Query.Weight, e.Seconds())
 	}
 	if t.State == travel.Measured && e.Mixed() {
 		t.State = travel.Mixed

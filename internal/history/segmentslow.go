@@ -22,6 +22,9 @@ type Screening struct {
 	Steps [][]int32 // by segment, in order
 	// Stored of the segments' Selected bins are in the store.
 	Stored, Selected int
+
+	screen     *screen
+	leastCount int
 }
 
 // A mark is what the screen has seen of one segment in one bin: whether the bin is stored, whether some record of it was slow, and a
@@ -40,7 +43,10 @@ func (h *History) ScreenSlow(ctx context.Context, q *view.Query, below []answer.
 	for listings := 1; ; listings++ {
 		err := s.readAll(ctx)
 		if err == nil {
-			return s.result(leastCount), nil
+			r := &Screening{screen: s, leastCount: leastCount}
+			r.Steps = r.StepsOf(p)
+			r.Stored, r.Selected = s.countBins()
+			return r, nil
 		} else if !errors.Is(err, fs.ErrNotExist) || listings == mostListings { // or else a file has been compacted
 			return nil, err
 		}
@@ -181,20 +187,31 @@ func (s *screen) readSection(f *openSegmentFile, batch *segmentBatch, section se
 	return nil
 }
 
-func (s *screen) result(leastCount int) *Screening {
-	r, binsInStep := &Screening{Steps: make([][]int32, len(s.below))}, int(s.period.step/s.period.bin)
-	for step := range s.period.Steps() {
-		bins := slices.DeleteFunc(slices.Clone(s.marks[step*binsInStep:][:binsInStep]), func(marks []mark) bool { return marks == nil })
-		r.Selected += len(bins) * len(s.below)
+func (s *screen) countBins() (stored, selected int) {
+	for _, marks := range s.marks {
+		selected += len(marks)
+		for _, m := range marks {
+			stored += int(m / isStored)
+		}
+	}
+	return stored, selected
+}
+
+// StepsOf is like Steps, for a part of the screened period that may have longer steps.
+func (r *Screening) StepsOf(p *Period) [][]int32 {
+	s := r.screen
+	steps, first, binsInStep := make([][]int32, len(s.below)), int((p.from-s.period.from)/p.bin), int(p.step/p.bin)
+	for step := range p.Steps() {
+		bins := slices.DeleteFunc(slices.Clone(s.marks[first+step*binsInStep:][:binsInStep]), func(marks []mark) bool { return marks == nil })
 		for i := range s.below {
 			count, slow := 0, false
 			for _, marks := range bins {
-				count, slow, r.Stored = count+int(marks[i]&mostMarked), slow || marks[i]&isSlow != 0, r.Stored+int(marks[i]/isStored)
+				count, slow = count+int(marks[i]&mostMarked), slow || marks[i]&isSlow != 0
 			}
-			if slow && count >= min(leastCount, int(mostMarked)) {
-				r.Steps[i] = append(r.Steps[i], int32(step))
+			if slow && count >= min(r.leastCount, int(mostMarked)) {
+				steps[i] = append(steps[i], int32(step))
 			}
 		}
 	}
-	return r
+	return steps
 }

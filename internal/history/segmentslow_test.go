@@ -25,7 +25,7 @@ func TestTheScreenLetsTheSlowStepsThroughAndOnlyThoseAreAnswered(t *testing.T) {
 		want       [][]int32
 	}{{6200, 1, [][]int32{nil, nil, nil, nil}}, {11_490, 2, [][]int32{{0, 1, 3}, nil, nil, nil}}, {11_500, 100, [][]int32{nil, {0, 1, 3}, nil, nil}}} {
 		got, err := h.ScreenSlow(t.Context(), segmentsQuery, []answer.Mean{c.below, c.below, c.below, c.below}, c.leastCount, numbers, period)
-		if err != nil || !reflect.DeepEqual(got, &Screening{c.want, 9, 16}) {
+		if err != nil || !reflect.DeepEqual(got.Steps, c.want) || got.Stored != 9 || got.Selected != 16 {
 			t.Errorf("%+v gives %+v, %v", c, got, err)
 		}
 	}

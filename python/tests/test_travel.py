@@ -47,6 +47,10 @@ def test_a_morning_queue_is_found_and_costs_its_route(cluster: Cluster, program:
     assert pd.isna(now.estimate_s) and now.reason in ("no_data", "few_readings") and now.free_flow_s == pytest.approx(19.1, abs=0.1)
     hours = city.travel_times(*trip, start=day + pd.Timedelta("5h"), end=day + pd.Timedelta("9h"), step="1h")
     assert list(hours.reason) == ["no_data", "", "", ""] and list(hours.travel_time_index[1:]) == [1, 5, 1] and hours.start[2].hour == 7
+    rush = city.travel_times(*trip, start=day, end=day + pd.Timedelta("12h"), step="1h", hours="7-8")
+    assert list(rush.travel_time_index) == [5]
+    with pytest.raises(TypeError, match="huors"):
+        city.travel_times(*trip, start=day, huors="7-8")  # type: ignore[call-arg]
     whole = city.reliability(*trip, start=day, end=day + pd.Timedelta("12h")).loc["all"]
     assert (whole.quarter_hours, whole.planning_time_index, whole.without) == (24, 5, {"no_data": 24})
     past = city.bottlenecks(start=day, end=day + pd.Timedelta("12h"))

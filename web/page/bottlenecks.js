@@ -44,19 +44,22 @@ export function startBottlenecks(map) {
 function summary(told) {
   if (told?.status === 422 && told.error.includes("bbox")) return "That is too much history to rank at once. Zoom in, or choose a shorter period.";
   if (!told || told.error) return told?.error ?? (networkQuery.value === null ? "" : "Loading…");
-  const { total, bottlenecks, covered } = told;
+  const { total, bottlenecks, covered, unjudged } = told;
   if (covered === 0 && total === 0) return "There is no data.";
-  const found = total === 0 ? "None was found." : `${counted(total, "bottleneck")}${total > bottlenecks.length ? `, of which these are the worst` : ""}, by the time that is lost.`;
+  const found = [
+    total === 0 ? "None was found." : `${counted(total, "bottleneck")}${total > bottlenecks.length ? `, of which these are the worst` : ""}, by the time that is lost.`,
+    unjudged && `Too few vehicles reported to judge ${counted(unjudged, "more quarter hour")} of queues.`,
+  ].filter(Boolean).join(" ");
   return covered < 1 ? `${found} ${covered < 0.01 ? "Under 1" : `Only ${Math.floor(100 * covered)}`}% of the data is there, so there may be more.` : found;
 }
 
-function row(map, { name, lines, length_m, delay_s, blocked, start_ms, duration_s, at_least, events, doubt }, rank) {
+function row(map, { name, lines, length_m, delay_s, blocked, start_ms, duration_s, at_least, events, thin, doubt }, rank) {
   const onclick = () => {
     map.fitBounds(L.latLngBounds(lines.flat().map(placeOf)).pad(0.5), { maxZoom: 17 });
     if (narrow.matches) $("stage").scrollIntoView({ behavior: "smooth" });
   };
   const facts = events
-    ? [`${counted(events, "time")}, ${duration(duration_s)} in all`, `at worst ${length(length_m)}, from ${dayName(dateOf(start_ms))} ${minuteOf(start_ms)}`]
+    ? [`${counted(events, "time")}, ${duration(duration_s)} in all${thin ? ", roughly, from few vehicles" : ""}`, `at worst ${length(length_m)}, from ${dayName(dateOf(start_ms))} ${minuteOf(start_ms)}`]
     : [length(length_m), duration_s === 0 && !at_least ? "just begun" : `for ${duration(duration_s)}${at_least ? " or more" : ""}`];
   return h("li", h("button.item", { onclick }, h("b", `${rank}. ${name}`), h("span.state.bad", blocked ? "Blocked" : `+${duration(delay_s)}`),
     h("small.wide", [...facts, ...lacksInWords(doubt)].join(" · "))));

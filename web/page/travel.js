@@ -73,23 +73,29 @@ export function startTravel(map) {
   $("download-times").onclick = () => attempt(() => downloadTimes(days.value));
 }
 
-// The first click on the map is the route's start, and each later one its new end.
+// A route is what the two fields show. A click on the map fills the first that is empty, or else begins a new route.
 function startPicking(map, route) {
   const { origin, destination, clear, reverse } = $("trip").elements;
   const drawn = L.layerGroup().addTo(map);
   let picked = false; // The map must not move under a person who is clicking on it.
+  const shown = () => [origin.value.trim(), destination.value.trim()];
+  const stops = () => trip.value.slice(1, -1); // Only a link can have any, and the route's description names them.
   $("trip").onsubmit = (event) => {
     event.preventDefault();
     picked = false;
-    trip.set([origin.value.trim(), destination.value.trim()]);
+    trip.set(shown());
   };
   clear.onclick = () => trip.set([]);
-  reverse.onclick = () => trip.set(trip.value.toReversed());
-  map.on("click", ({ latlng }) => {
-    if (view.value !== "travel") return;
-    picked = true;
-    trip.set([...trip.value.filter(Boolean), `${latlng.lng.toFixed(5)},${latlng.lat.toFixed(5)}`]);
+  reverse.onclick = () => trip.set(shown().toSpliced(1, 0, ...stops()).toReversed());
+  let beforeClick; // A double click zooms, so what its first click did is undone.
+  map.on("click", ({ latlng, originalEvent }) => {
+    if (view.value !== "travel" || originalEvent?.detail > 1) return;
+    const [from, to] = shown();
+    const place = `${latlng.lng.toFixed(5)},${latlng.lat.toFixed(5)}`;
+    [picked, beforeClick] = [true, trip.value];
+    trip.set(from && to ? [place] : from ? [from, place] : [place, to].filter(Boolean));
   });
+  map.on("dblclick", () => view.value === "travel" && beforeClick && trip.set(beforeClick));
   watch([trip], () => ([origin.value, destination.value] = [trip.value[0] ?? "", trip.value.slice(1).at(-1) ?? ""]));
   let revealed;
   watch([trip, route, view], () => {
@@ -115,14 +121,15 @@ function describeTime(route, time) {
   return [
     h(`p.headline.${time.reason === "blocked" ? "bad" : ""}`, title), h("p", why),
     h("p.hint", `${length(route.length_m)} by ${route.streets.join(", ") || "unnamed roads"}: ${duration(route.free_flow_s)} at the limits${route.assumed_limit ? ", some of them assumed" : ""}.`),
+    trip.value.length > 2 && h("p.hint", `It passes ${trip.value.slice(1, -1).join(", and then ")}.`),
     !time.reason && h("p.hint", `An estimate from the speeds up to ${timeOfDay(time.end_ms)}; ${marks}.`),
   ];
 }
 
 const COLUMNS = [
-  ["Mean", "", ({ mean_s }) => mean_s && duration(mean_s)],
+  ["Mean", "", ({ mean_s, mean_at_least }) => mean_s && `${mean_at_least ? "≥ " : ""}${duration(mean_s)}`],
   ["95th percentile", "Allow this long to be late in only one quarter hour of twenty.", ({ p95_s }) => p95_s && duration(p95_s)],
-  ["Travel time index", "The mean, over the time at the limits.", ({ travel_time_index }) => travel_time_index?.toFixed(2)],
+  ["Travel time index", "The mean, over the time at the limits.", ({ travel_time_index, mean_at_least }) => travel_time_index && `${mean_at_least ? "≥ " : ""}${travel_time_index.toFixed(2)}`],
   ["Planning time index", "The 95th percentile, over the time at the limits.", ({ planning_time_index }) => planning_time_index?.toFixed(2)],
   ["LOTTR", "The 80th percentile over the median. Under 1.5 is reliable. For all times it is that of the worst period.", ({ lottr }) => lottr?.toFixed(2)],
 ];

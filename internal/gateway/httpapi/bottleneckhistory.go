@@ -45,33 +45,53 @@ func (h *bottleneckHandlers) past(ctx context.Context, in *bottleneckRequest, n 
 	}
 	var stored, selected int
 	search := slowSearch{historyHandlers: h.history, query: q, places: places, below: below, numbers: map[string][]int32{}}
-	for part := range partsOf(r.HistoryRequest, min(max(screenedAtOnce/max(len(places), 1)/(int(stepS)/c.HistoryBinS), 1), history.MaxSteps)) {
+	inQuarter := int(travel.QuarterHourS / stepS)
+	for part := range partsOf(r.HistoryRequest, inQuarter*min(max(screenedAtOnce/max(len(places), 1)/(travel.QuarterHourS/c.HistoryBinS), 1), history.MaxSteps/inQuarter)) {
 		period, err := periodOf(&part)
+		var quarters *history.Period
+		whole := wholeQuarters(part)
+		if err == nil && whole.FromMS < whole.ToMS {
+			quarters, err = periodOf(&whole)
+		}
 		if err != nil {
 			return list, err
 		}
 		found, err := readStore(ctx, h.history, func(ctx context.Context, kept *history.History) (slowSteps, error) {
-			return search.read(ctx, kept, period)
+			return search.read(ctx, kept, period, quarters)
 		})
 		if err != nil {
 			return list, err
 		}
 		stored, selected = stored+found.stored, selected+found.selected
-		for step, slow := range found.byStep {
+		for step := 0; step < len(found.byStep); {
 			start, end := period.Span(step)
-			travel.SortSlow(slow)
-			ranking.Add(slow, start.Millis(), end.Millis())
+			if whole.FromMS <= start.Millis() && start.Millis() < whole.ToMS {
+				ranking.AddQuarter(found.byQuarter[(start.Millis()-whole.FromMS)/quarterMS], found.byStep[step:step+inQuarter], start.Millis())
+				step += inQuarter
+			} else {
+				ranking.Add(found.byStep[step], start.Millis(), end.Millis())
+				step++
+			}
 		}
 	}
 	list = api.Bottlenecks{StartMS: r.FromMS, EndMS: r.ToMS, Covered: shareOf(stored, selected)}
 	list.Bottlenecks, list.Total = ranking.Worst(in.Limit)
+	list.Unjudged = ranking.Unjudged
 	return list, nil
 }
 
-// slowSteps are the slow segments in each step of a period, and how many of the selected bins are stored.
+const quarterMS = 1000 * travel.QuarterHourS
+
+// wholeQuarters returns a request for the quarter hours that lie within another's period. There may be none.
+func wholeQuarters(r api.HistoryRequest) api.HistoryRequest {
+	r.FromMS, r.ToMS, r.StepS = (r.FromMS+quarterMS-1)/quarterMS*quarterMS, r.ToMS/quarterMS*quarterMS, travel.QuarterHourS
+	return r
+}
+
+// slowSteps are the slow segments in each step and each whole quarter hour of a period, and how many of the selected bins are stored.
 type slowSteps struct {
-	byStep           [][]travel.Slow
-	stored, selected int
+	byStep, byQuarter [][]travel.Slow
+	stored, selected  int
 }
 
 // A slowSearch is what all parts of one period share.
@@ -94,20 +114,31 @@ func (s *slowSearch) numbersOf(ctx context.Context, version string) (_ []int32, 
 	return s.numbers[version], err
 }
 
-func (s *slowSearch) read(ctx context.Context, kept *history.History, period *history.Period) (found slowSteps, _ error) {
-	q := s.query
-	screening, err := kept.ScreenSlow(ctx, &q.Query, s.below, travel.LeastCount, func(version string) ([]int32, error) { return s.numbersOf(ctx, version) }, period)
+// read takes nil for quarters if the period has no whole quarter hour.
+func (s *slowSearch) read(ctx context.Context, kept *history.History, period, quarters *history.Period) (found slowSteps, _ error) {
+	screening, err := kept.ScreenSlow(ctx, &s.query.Query, s.below, travel.LeastCount, func(version string) ([]int32, error) { return s.numbersOf(ctx, version) }, period)
 	if err != nil {
 		return found, err
 	}
+	byStep, unknown, err := s.confirm(ctx, kept, period, screening.Steps)
+	found = slowSteps{byStep: byStep, stored: screening.Stored - unknown, selected: screening.Selected}
+	if err == nil && quarters != nil {
+		found.byQuarter, _, err = s.confirm(ctx, kept, quarters, screening.StepsOf(quarters))
+	}
+	return found, err
+}
+
+// confirm reads each place's suspect steps. It returns the slow segments of each step in order, and how many answers lack data.
+func (s *slowSearch) confirm(ctx context.Context, kept *history.History, period *history.Period, suspectSteps [][]int32) (byStep [][]travel.Slow, unknown int, _ error) {
+	q := s.query
 	var suspects []int
 	var asks []history.SegmentAsk
-	for i, steps := range screening.Steps {
+	for i, steps := range suspectSteps {
 		if len(steps) > 0 {
 			suspects, asks = append(suspects, i), append(asks, history.SegmentAsk{Steps: steps})
 		}
 	}
-	found = slowSteps{make([][]travel.Slow, period.Steps()), screening.Stored, screening.Selected}
+	byStep = make([][]travel.Slow, period.Steps())
 	theirNumbers := func(version string) (numbers []int32, _ error) {
 		all, err := s.numbersOf(ctx, version)
 		for i := 0; err == nil && i < len(suspects); i++ {
@@ -116,17 +147,20 @@ func (s *slowSearch) read(ctx context.Context, kept *history.History, period *hi
 		return numbers, err
 	}
 	var mu sync.Mutex
-	_, err = kept.AnswerSegments(ctx, &q.Query, asks, theirNumbers, period, func(a *history.Answer) {
+	_, err := kept.AnswerSegments(ctx, &q.Query, asks, theirNumbers, period, func(a *history.Answer) {
 		p, e := s.places[suspects[a.Query]], historyEvent(q, period, a)
 		e.Row = gateway.Row{Map: p.Map, Segment: p.Segment, CloseCalls: a.CloseCalls}
 		t := e.Traffic()
 		mu.Lock()
 		defer mu.Unlock()
 		if t.IsSlow(q.RoadsOf(p.Map).SlowMPS(p.Segment)) {
-			found.byStep[a.Step] = append(found.byStep[a.Step], travel.Slow{Segment: p.Segment, Traffic: t})
+			byStep[a.Step] = append(byStep[a.Step], travel.Slow{Segment: p.Segment, Traffic: t})
 		} else if t.State == travel.Unknown { // Some of the segment's bins are stored, but a bin lacks its late readings, or the step lacks other bins.
-			found.stored--
+			unknown++
 		}
 	})
-	return found, err
+	for _, slow := range byStep {
+		travel.SortSlow(slow)
+	}
+	return byStep, unknown, err
 }

@@ -306,6 +306,7 @@ func HistoryAnswer(q *gateway.Query, period *history.Period, a *history.Answer) 
 func historyEvent(q *gateway.Query, period *history.Period, a *history.Answer) gateway.Event {
 	e := gateway.Event{Query: q, Answer: a.Answer, Step: &gateway.Step{CutoffMS: a.CutoffMS, Imported: a.Imported, MostInStop: a.MostInStop, StandingUnknown: a.StandingUnknown, Suspended: a.Suspended, UnjudgedUnknown: a.UnjudgedUnknown, LoweredForUnjudged: a.LoweredForUnjudged}}
 	e.Step.Start, e.Answer.End = period.Span(a.Step)
+	e.Step.Seconds = int(period.Seconds(a.Step))
 	return e
 }
 

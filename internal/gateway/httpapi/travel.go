@@ -33,7 +33,7 @@ func (h *travelHandlers) register(rs *routes) {
 	}, h.describe)
 	register(rs, operation{
 		route: "GET /v1/queries/{id}/travel-time", right: Read, compress: true, id: "travel-time", summary: "Estimate a route's travel time",
-		details: "It is that of the newest window. With from_ms and to_ms the reply is a list, which has one for each step of history. " +
+		details: "It is that of the newest window. With from_ms and to_ms the reply is a list, which has one for each step of history that days and hours choose. " +
 			"Its steps times its segments may be ten million.",
 		refusals: notFound, replies: map[string]*huma.Response{"200": content[api.TravelTime](rs, "OK", "application/json")},
 	}, h.estimate)
@@ -141,8 +141,8 @@ const (
 	mostRouteAnswers = 10_000_000
 )
 
-// past returns a route, and its travel time in each step of the period, or only in the selected steps.
-func (h *travelHandlers) past(ctx context.Context, in *RouteChoice, r *historyRequest, onlySelected bool) (route travel.Route, times []api.TravelTime, _ error) {
+// past returns a route, and its travel time in each selected step of the period. A summary may have more steps than a list.
+func (h *travelHandlers) past(ctx context.Context, in *RouteChoice, r *historyRequest, summary bool) (route travel.Route, times []travel.Step, _ error) {
 	n, _, err := h.backend.network(ctx, in.ID)
 	if err = cmp.Or(err, in.check()); err != nil {
 		return nil, nil, err
@@ -158,7 +158,7 @@ func (h *travelHandlers) past(ctx context.Context, in *RouteChoice, r *historyRe
 	if err != nil {
 		return nil, nil, err
 	}
-	if !onlySelected { // The reply has each step, so there may be no more of them than in history's.
+	if !summary { // The reply has each step, so there may be no more of them than in history's.
 		if _, err := periodOf(&r.HistoryRequest); err != nil {
 			return nil, nil, err
 		}
@@ -177,7 +177,7 @@ func (h *travelHandlers) past(ctx context.Context, in *RouteChoice, r *historyRe
 			route = append(route, p.Query.RoadsOf(p.Map).WholeLeg(p.Segment))
 		}
 	}
-	ids := route.Describe().Segments
+	ids, times := route.Describe().Segments, []travel.Step{}
 	for part := range partsOf(r.HistoryRequest, min(answersAtOnce/len(places), history.MaxSteps)) {
 		period, err := periodOf(&part)
 		if err != nil {
@@ -188,8 +188,8 @@ func (h *travelHandlers) past(ctx context.Context, in *RouteChoice, r *historyRe
 			return nil, nil, err
 		}
 		for step := range period.Steps() {
-			if period.Selects(step) || !onlySelected {
-				t := route.Time(func(leg int) travel.Traffic { return events[placeOf[ids[leg]]*period.Steps()+step].Traffic() })
+			if period.Selects(step) {
+				t := route.Step(func(leg int) travel.Traffic { return events[placeOf[ids[leg]]*period.Steps()+step].Traffic() })
 				start, end := period.Span(step)
 				t.StartMS, t.EndMS = start.Millis(), end.Millis()
 				times = append(times, t)

@@ -94,7 +94,7 @@ func judgeReadings(e *gateway.Event, a *api.Answer) verdict {
 	if limit > 0 {
 		lost = max(1-evidence.MeanMPS/limit, 0)
 	}
-	v.ranked, v.delay = true, lost*float64(evidence.Others)/float64(e.Answer.End-e.Start())
+	v.ranked, v.delay = true, lost*float64(evidence.Others)/float64(e.Seconds())
 	return v
 }
 

@@ -6,11 +6,14 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/roads"
 )
 
 // A Ranking follows the bottlenecks of a period through its steps, and adds them up by their heads.
 type Ranking struct {
 	Roads Roads
+	// Unjudged counts the quarter hours of queues that cost as much as a bottleneck, but had too few vehicles to be sure of.
+	Unjudged int
 
 	open   []*Event
 	of     map[*Event]*tally
@@ -20,12 +23,56 @@ type Ranking struct {
 // A tally sums the duration and lost time of one event, or of all the ended events that were assigned to one head.
 type tally struct {
 	events      int
+	thin        bool
 	seconds     int64
 	lostHours   float64
 	startMS     int64    // of the event that has the worst step
 	worst       []*Queue // that step's
 	worstDelay  float64
 	hoursByHead map[string]float64 // of one event
+}
+
+// AddQuarter is Add for the steps of a quarter hour, and also takes the slow segments of the whole. Where a step has too few vehicles
+// to show a queue, the queue would come and go by chance. So such segments have the quarter hour's traffic in all its steps.
+func (r *Ranking) AddQuarter(whole []Slow, steps [][]Slow, startMS int64) {
+	var pooled []Slow
+	var unsure []Queue
+	isThin := func(s Slow) bool {
+		if r.Roads.isFreeway(s.Segment) { // Twice what makes a queue there leaves little to chance.
+			return s.Evidence.Passing < uint64(2*LeastCount*len(steps))
+		}
+		return s.Evidence.Passing < uint64(leastPassing*len(steps)) || s.Vehicles < leastVehicles*len(steps)
+	}
+	for _, q := range r.Roads.Queues(whole) {
+		if q.Sure {
+			pooled = append(pooled, slices.DeleteFunc(q.Segments, func(s Slow) bool { return !isThin(s) })...)
+		} else if q.DelayS >= sureS && slices.ContainsFunc(q.Segments, isThin) {
+			unsure = append(unsure, q)
+		}
+	}
+	isPooled, inEvent := map[roads.Segment]bool{}, map[roads.Segment]bool{}
+	for _, s := range pooled {
+		isPooled[s.Segment] = true
+	}
+	stepMS := int64(1000 * QuarterHourS / len(steps))
+	for i, slow := range steps {
+		slow = append(slices.DeleteFunc(slow, func(s Slow) bool { return isPooled[s.Segment] }), pooled...)
+		SortSlow(slow)
+		r.Add(slow, startMS+int64(i)*stepMS, startMS+int64(i+1)*stepMS)
+		for _, e := range r.open {
+			for _, q := range e.Queues {
+				for _, s := range q.Segments {
+					inEvent[s.Segment] = true
+				}
+				r.of[e].thin = r.of[e].thin || !slices.ContainsFunc(q.Segments, func(s Slow) bool { return !isPooled[s.Segment] })
+			}
+		}
+	}
+	for _, q := range unsure {
+		if !slices.ContainsFunc(q.Segments, func(s Slow) bool { return inEvent[s.Segment] }) {
+			r.Unjudged++
+		}
+	}
 }
 
 // Add takes the slow segments of the next step, which are in order.
@@ -68,6 +115,7 @@ func (r *Ranking) close(atMS int64) {
 		head := slices.MaxFunc(slices.Sorted(maps.Keys(t.hoursByHead)), func(a, b string) int { return cmp.Compare(t.hoursByHead[a], t.hoursByHead[b]) })
 		all := cmp.Or(r.byHead[head], new(tally))
 		all.events, all.seconds, all.lostHours, r.byHead[head] = all.events+1, all.seconds+t.seconds, all.lostHours+t.lostHours, all
+		all.thin = all.thin || t.thin
 		if t.worstDelay > all.worstDelay || all.worst == nil {
 			all.startMS, all.worst, all.worstDelay = t.startMS, t.worst, t.worstDelay
 		}
@@ -88,7 +136,7 @@ func (r *Ranking) Worst(limit int) (worst []api.Bottleneck, total int) {
 		b := r.Roads.Describe(t.worst...)
 		s, _ := r.Roads.Find(head)
 		b.Head, b.Name = head, string(r.Roads.AppendName(nil, s))
-		b.StartMS, b.DurationS, b.Events, b.LostHours = t.startMS, t.seconds, t.events, t.lostHours
+		b.StartMS, b.DurationS, b.Events, b.LostHours, b.Thin = t.startMS, t.seconds, t.events, t.lostHours, t.thin
 		worst = append(worst, b)
 	}
 	return worst, len(heads)

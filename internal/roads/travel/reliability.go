@@ -24,14 +24,34 @@ var lottrPeriods = [...]struct {
 // IsWeekend reports whether t is on a Saturday or Sunday in its own time zone.
 func IsWeekend(t time.Time) bool { return t.Weekday() == time.Saturday || t.Weekday() == time.Sunday }
 
+// A Step is a route's travel time in one step of history.
+type Step struct {
+	api.TravelTime
+	leastS float64 // if it is blocked: what it takes by the measured speeds, where traffic that stands is taken to creep
+}
+
+// Step is like Time, for a step that is to be summed up with others.
+func (route Route) Step(trafficOf func(leg int) Traffic) Step {
+	s := Step{TravelTime: route.Time(trafficOf)}
+	for i := 0; s.Reason == api.TravelBlocked && i < len(route); i++ {
+		leg := route[i]
+		mps := leg.Roads.FreeFlowMPS(leg.Segment)
+		if traffic := trafficOf(i); traffic.State == Measured {
+			mps = max(traffic.MeanMPS, creepMPS)
+		}
+		s.leastS += leg.metres() / mps
+	}
+	return s
+}
+
 // Reliability sums up a route's travel times, which are of quarter hours.
-func (route Route) Reliability(times []api.TravelTime, zone *time.Location) api.Reliability {
+func (route Route) Reliability(times []Step, zone *time.Location) api.Reliability {
 	whole := route.Time(func(int) Traffic { return Traffic{} })
 	r := api.Reliability{LengthM: whole.LengthM, FreeFlowS: whole.FreeFlowS, AssumedLimit: whole.AssumedLimit, Periods: []api.ReliabilityPeriod{}}
 	r.TravelTimes = summarize(times, r.FreeFlowS)
 	worst, allHaveOne := 0.0, true
 	for _, p := range lottrPeriods {
-		own := slices.DeleteFunc(slices.Clone(times), func(t api.TravelTime) bool {
+		own := slices.DeleteFunc(slices.Clone(times), func(t Step) bool {
 			start := time.UnixMilli(t.StartMS).In(zone)
 			return IsWeekend(start) != p.weekend || start.Hour() < p.from || start.Hour() >= p.to
 		})
@@ -51,16 +71,17 @@ func (route Route) Reliability(times []api.TravelTime, zone *time.Location) api.
 	return r
 }
 
-// summarize returns the mean, percentiles and indices of some quarter hours' travel times. In the percentiles a blocked quarter hour counts
-// as slower than any other, since to leave it out would make the worst roads look the most reliable. A percentile that falls on one is nil.
-func summarize(times []api.TravelTime, freeFlowS float64) (s api.TravelTimes) {
+// summarize returns the mean, percentiles and indices of some quarter hours' travel times. To leave out the blocked ones would make the worst
+// roads look the best. So in the percentiles they count as slower than any other, and a percentile that falls on one is nil.
+// In the mean they count with the least that they took, which makes it a floor.
+func summarize(times []Step, freeFlowS float64) (s api.TravelTimes) {
 	var sorted []float64
 	sum := 0.0
 	s.Without = map[string]int{}
 	for _, t := range times {
 		switch {
 		case t.Reason == api.TravelBlocked:
-			sorted = append(sorted, math.Inf(1))
+			sorted, sum = append(sorted, math.Inf(1)), sum+t.leastS
 			fallthrough
 		case t.EstimateS == nil:
 			s.Without[t.Reason]++
@@ -80,7 +101,8 @@ func summarize(times []api.TravelTime, freeFlowS float64) (s api.TravelTimes) {
 		}
 		return nil
 	}
-	mean := sum / float64(s.QuarterHours)
+	mean := sum / float64(len(sorted))
+	s.MeanAtLeast = s.Without[api.TravelBlocked]+s.Without[api.TravelMixed] > 0
 	s.MeanS, s.DelayS, s.TravelTimeIndex = new(inTenths(mean)), new(inTenths(max(mean-freeFlowS, 0))), new(inHundredths(mean/freeFlowS))
 	s.P50S, s.P80S, s.P95S = percentile(50), percentile(80), percentile(95)
 	if s.P95S != nil {

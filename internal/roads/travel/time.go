@@ -18,7 +18,11 @@ const (
 	shortM = 50
 	// Traffic that is no faster than creepMPS stands.
 	creepMPS = 0.5
+	// A queue that is quicker than crawlMPS leads somewhere, even if nobody reports from the route's next segment.
+	crawlMPS = 1
 )
+
+var noJam = math.Inf(1)
 
 // Describe returns the route as the API shows it.
 func (route Route) Describe() api.Route {
@@ -39,24 +43,30 @@ func (route Route) Describe() api.Route {
 // half of the length has readings.
 func (route Route) Time(trafficOf func(leg int) Traffic) (t api.TravelTime) {
 	var seconds, withReadings, thin float64
-	afterJam := false
+	jamMPS := noJam
 	for i, leg := range route {
 		traffic, metres, freeMPS := trafficOf(i), leg.metres(), leg.Roads.FreeFlowMPS(leg.Segment)
 		t.LengthM, t.FreeFlowS = t.LengthM+metres, t.FreeFlowS+metres/freeMPS
 		t.AssumedLimit = t.AssumedLimit || leg.Roads.Limit(leg.Segment, leg.Roads.Classes) == 0
 		t.Doubt = append(t.Doubt, traffic.Doubt...)
-		if whyNot := leg.Roads.whyNoTime(leg.Segment, &traffic, afterJam); whyNot != "" && t.Reason == "" {
+		if whyNot := leg.Roads.whyNoTime(leg.Segment, &traffic, jamMPS); whyNot != "" && t.Reason == "" {
 			t.Reason, t.Segment = whyNot, leg.Roads.ID(leg.Segment)
 		}
 		if traffic.State != Measured {
-			seconds, afterJam = seconds+metres/freeMPS, afterJam && leg.Roads.LengthM(leg.Segment) < shortM
+			seconds += metres / freeMPS
+			if leg.Roads.LengthM(leg.Segment) >= shortM {
+				jamMPS = noJam
+			}
 			continue
 		}
 		seconds, withReadings = seconds+metres/traffic.MeanMPS, withReadings+metres
 		if traffic.Evidence.Thin {
 			thin += metres
 		}
-		afterJam = !traffic.Evidence.Thin && traffic.MeanMPS < api.JamShare*freeMPS && traffic.Evidence.StaysBelow(api.JamShare*freeMPS)
+		jamMPS = noJam
+		if !traffic.Evidence.Thin && traffic.MeanMPS < api.JamShare*freeMPS && traffic.Evidence.StaysBelow(api.JamShare*freeMPS) {
+			jamMPS = traffic.MeanMPS
+		}
 	}
 	slices.Sort(t.Doubt)
 	t.Doubt, t.Thin = slices.Compact(t.Doubt), 2*thin > t.LengthM
@@ -73,14 +83,16 @@ func (route Route) Time(trafficOf func(leg int) Traffic) (t api.TravelTime) {
 func inTenths(x float64) float64     { return math.Round(10*x) / 10 }
 func inHundredths(x float64) float64 { return math.Round(100*x) / 100 }
 
-// whyNoTime returns the reason why a route over a segment can have no travel time, or "" if the segment gives none. afterJam says that the
-// route comes to the segment from a jam.
-func (r Roads) whyNoTime(s roads.Segment, t *Traffic, afterJam bool) string {
+// whyNoTime returns the reason why a route over a segment can have no travel time, or "" if the segment gives none. jamMPS is the speed of
+// the jam from which the route comes to the segment, or noJam.
+func (r Roads) whyNoTime(s roads.Segment, t *Traffic, jamMPS float64) string {
 	switch {
 	case t.State == Unknown:
 		return api.TravelNoData
-	case t.State == Empty && afterJam && r.LengthM(s) >= shortM: // An empty road behind a queue is more likely closed than free.
+	case t.State == Empty && jamMPS <= crawlMPS && r.LengthM(s) >= shortM: // An empty road beyond a queue that hardly moves is more likely closed than free.
 		return api.TravelBlocked
+	case t.State == Empty && jamMPS != noJam && r.LengthM(s) >= shortM: // Either it is closed, or the reporting vehicles turn off.
+		return api.TravelFewReadings
 	case t.State == Mixed && !t.Evidence.Thin && r.costsMuch(s, t.MeanMPS):
 		return api.TravelMixed
 	case t.State != Measured:

@@ -33,6 +33,7 @@ func TestABlockageAndItsEndGiveNoNumberWhileTheWindowsMeanLags(t *testing.T) {
 		{"at a red", "69 s, +30, 1.77", street, lately(dense(4), 0, 0, 0, 0, 0, 0, 0, 0, 8, 8, 8, 8), dense(10)},
 		{"standing for longer, while the mean is still fair", "blocked a", street, lately(dense(4), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 8, 8), dense(10)},
 		{"slow, and nothing gets past", "blocked b", street, dense(1), Traffic{State: Empty}},
+		{"slow, where the reporting vehicles may turn off", "few_readings b", street, dense(3), Traffic{State: Empty}},
 		{"slow, before a few metres without a reading", "211 s, +189, 9.59", Route{town.WholeLeg(town.eastbound("c")), town.WholeLeg(town.eastbound("stub"))}, dense(1), Traffic{State: Empty}},
 		{"standing", "blocked a", street, dense(0), dense(10)},
 		{"moving again, while the mean is still a jam's", "changing a", street, lately(dense(1), 9, 9, 9, 9, 9, 9, 3), dense(10)},
@@ -62,14 +63,14 @@ func TestTheIndicesFollowTheirDefinitionsByTheLocalClock(t *testing.T) {
 	zone, _ := time.LoadLocation("Asia/Kathmandu")
 	monday := time.Date(2027, 3, 1, 0, 0, 0, 0, zone)
 	week := func(change func(time.Time, *api.TravelTime)) api.Reliability {
-		var times []api.TravelTime
+		var times []Step
 		for start := monday; start.Before(monday.AddDate(0, 0, 7)); start = start.Add(15 * time.Minute) {
 			estimate := api.TravelTime{StartMS: start.UnixMilli(), EstimateS: new([]float64{20, 22, 24, 30}[start.Minute()/15])}
 			if start.Hour()/4 == 4 && !IsWeekend(start) {
 				*estimate.EstimateS *= 2
 			}
 			change(start, &estimate)
-			times = append(times, estimate)
+			times = append(times, Step{estimate, 400})
 		}
 		return Route{town.WholeLeg(town.eastbound("a"))}.Reliability(times, zone)
 	}
@@ -94,6 +95,22 @@ func TestTheIndicesFollowTheirDefinitionsByTheLocalClock(t *testing.T) {
 			estimate.EstimateS, estimate.Reason = nil, api.TravelFewReadings
 		}
 	})
-	expect(r.Periods[0], "{days:mon-fri,hours:6-10,quarter_hours:70,without:{blocked:5,doubt:5},mean_s:24.6,delay_s:4.6,p50_s:24,p80_s:30,travel_time_index:1.23,lottr:1.25}")
+	expect(r.Periods[0], "{days:mon-fri,hours:6-10,quarter_hours:70,without:{blocked:5,doubt:5},mean_s:49.6,mean_at_least:true,delay_s:29.6,p50_s:24,p80_s:30,travel_time_index:2.48,lottr:1.25}")
 	expect([]any{r.LOTTR, r.Periods[3].MeanS, r.Periods[3].QuarterHours}, "[null,null,12]")
+}
+
+func TestAWorseJamNeverGivesABetterMean(t *testing.T) {
+	town, last := newTown(t), 0.0
+	route := Route{town.WholeLeg(town.eastbound("a")), town.WholeLeg(town.eastbound("b"))}
+	for _, mps := range []float64{10, 2, 0.7, 0.6, 0.3, 0} {
+		var steps []Step
+		for quarter := range 60 {
+			steps = append(steps, route.Step(func(leg int) Traffic { return dense([]float64{mps, 10, 10}[quarter%2+leg]) }))
+		}
+		r := route.Reliability(steps, time.UTC)
+		if *r.MeanS < last || r.MeanAtLeast != (r.Without[api.TravelBlocked] > 0) {
+			t.Errorf("at %v m/s the mean is %v s, after %v s; it is a floor: %v", mps, *r.MeanS, last, r.MeanAtLeast)
+		}
+		last = *r.MeanS
+	}
 }

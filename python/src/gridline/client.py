@@ -312,12 +312,13 @@ class Client:
         return times_frame([self._on_route("travel-time", origin, destination, trip)], self._zone(None)).iloc[0]
 
     def travel_times(
-        self, origin: Place = "", destination: Place = "", *, start: Time, end: Time | None = None, step: timedelta | str = "15min", tz: str | None = None,
-        **trip: Unpack[Trip],
+        self, origin: Place = "", destination: Place = "", *, start: Time, end: Time | None = None, step: timedelta | str = "15min",
+        days: str = "", hours: str = "", tz: str | None = None, **trip: Unpack[Trip],
     ) -> pd.DataFrame:
-        """Estimates a route's travel time in each step of a period. Where there is no estimate, `estimate_s` is NaN and `reason` says why."""
+        """Estimates a route's travel time in each chosen step of a period. Where there is no estimate, `estimate_s` is NaN and `reason` says why."""
         tz = self._zone(tz)
-        return times_frame((t for span in self._spans(start, end, step, tz) for t in self._on_route("travel-time", origin, destination, trip, **span)), tz)
+        parts = (self._on_route("travel-time", origin, destination, trip, **span, days=days, hours=hours, tz=tz) for span in self._spans(start, end, step, tz))
+        return times_frame(itertools.chain.from_iterable(parts), tz)
 
     def reliability(
         self, origin: Place = "", destination: Place = "", *, start: Time, end: Time | None = None, days: str = "", hours: str = "", tz: str | None = None,
@@ -332,7 +333,7 @@ class Client:
     ) -> pd.DataFrame:
         """Ranks the bottlenecks of a road network now or, from `start`, in a period.
 
-        The table's `attrs` have `total`, how many there are, and `covered`, the share of the data that is there.
+        The table's `attrs` have `total`, how many there are, `covered`, the share of the data that is there, and `unjudged`, the quarter hours of queues with too few vehicles.
         """
         tz = self._zone(tz)
         if start is None and (end is not None or days or hours):

@@ -26,6 +26,8 @@ def parameters_of(origin: Place, destination: Place, trip: Trip) -> dict[str, An
     def text(place: Place) -> str:
         return place if isinstance(place, str) else f"{place[0]},{place[1]}"
 
+    if unknown := trip.keys() - Trip.__annotations__:
+        raise TypeError(f"unexpected keyword argument {min(unknown)!r}")
     for name in ("via", "segments"):
         if isinstance(trip.get(name), str):
             raise TypeError(f"`{name}` is a list")
@@ -57,7 +59,7 @@ def times_frame(times: Iterable[Mapping[str, Any]], tz: str) -> pd.DataFrame:
 
 def reliability_frame(reply: Mapping[str, Any]) -> pd.DataFrame:
     figures = _numbers("mean_s delay_s p50_s p80_s p95_s travel_time_index planning_time_index lottr")
-    table = _table([reply, *reply["periods"]], {"quarter_hours": 0, **figures, "without": {}})
+    table = _table([reply, *reply["periods"]], {"quarter_hours": 0, **figures, "mean_at_least": False, "without": {}})
     table.index = pd.Index(["all", *(f"{p['days']} {p['hours']}" for p in reply["periods"])], name="period")
     table.attrs.update(length_m=reply["length_m"], free_flow_s=reply["free_flow_s"])
     return table
@@ -68,7 +70,7 @@ def bottlenecks_frame(reply: Mapping[str, Any], unit: Unit, tz: str) -> pd.DataF
         {**b, f"speed_{unit}": b["speed_mps"] * per_mps(unit), "geometry": {"type": "MultiLineString", "coordinates": b["lines"]}} for b in reply["bottlenecks"]
     ]
     figures = _numbers(f"length_m speed_{unit} delay_s delay lost_hours")
-    times = {"start_ms": 0, "duration_s": 0, "at_least": False, "events": 1}
+    times = {"start_ms": 0, "duration_s": 0, "at_least": False, "events": 1, "thin": False}
     table = _table(rows, {"name": "", "head": "", **figures, "blocked": False, **times, "doubt": (), "segments": (), "geometry": None}, tz)
-    table.attrs.update(total=reply["total"], covered=reply["covered"])
+    table.attrs.update(total=reply["total"], covered=reply["covered"], unjudged=reply.get("unjudged", 0))
     return table
