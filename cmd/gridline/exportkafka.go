@@ -26,12 +26,12 @@ func (c *exportCommand) toKafka(ctx context.Context) error {
 		return err
 	}
 	defer sink.Close()
-	created, err := c.followed(ctx)
+	queries, err := c.followed(ctx)
 	if err != nil {
 		return err
 	}
 	done := showWaiting("Reading where the topic ends")
-	latest, dueAfter, err := sink.Latest(ctx, created, answeredWithin)
+	latest, dueAfter, err := sink.Latest(ctx, queries, answeredWithin)
 	done()
 	if err != nil {
 		return fmt.Errorf("--topic %s: %w", c.Topic, err)
@@ -57,14 +57,18 @@ func (c *exportCommand) toKafka(ctx context.Context) error {
 	return c.say(map[string]any{"topic": c.Topic, "answers": written}, "Wrote %d answers to the topic %s.", written, c.Topic)
 }
 
-// followed returns when each of the queries was made of which the stream will have answers.
-func (s *streamFlags) followed(ctx context.Context) (createdMS map[string]int64, _ error) {
+// followed returns the queries of which the stream will have answers.
+func (s *streamFlags) followed(ctx context.Context) (map[string]kafka.Followed, error) {
 	apiClient, err := s.ProvideClient()
 	if err != nil {
 		return nil, err
 	}
 	defer apiClient.Close()
 	all, err := apiClient.Queries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	city, err := apiClient.City(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -78,10 +82,13 @@ func (s *streamFlags) followed(ctx context.Context) (createdMS map[string]int64,
 	}
 	named := func(q api.Registered) bool { return len(s.IDs) == 0 || slices.Contains(s.IDs, q.ID) }
 	onlySegments := len(s.IDs) == 0 && (len(s.Segment) > 0 || s.Search != "" || s.Box != nil)
-	createdMS = map[string]int64{}
+	followed := map[string]kafka.Followed{}
+	add := func(q api.Registered) {
+		followed[q.ID] = kafka.Followed{Created: time.UnixMilli(q.CreatedMS), Wait: time.Duration(max(q.GraceMS-city.GraceMS, 0)) * time.Millisecond}
+	}
 	for _, q := range labelled {
 		if q.Network == "" && named(q) && !onlySegments {
-			createdMS[q.ID] = q.CreatedMS
+			add(q)
 		}
 	}
 	for _, q := range all {
@@ -90,8 +97,8 @@ func (s *streamFlags) followed(ctx context.Context) (createdMS map[string]int64,
 		}
 		some, err := apiClient.FindPlaces(ctx, client.Search{Queries: []string{q.ID}, Selector: string(s.Selector), Segments: s.Segment, Text: s.Search, BBox: s.Box.degrees(), Limit: 1})
 		if err != nil || len(some.Queries) > 0 { // If in doubt, it is looked for.
-			createdMS[q.ID] = q.CreatedMS
+			add(q)
 		}
 	}
-	return createdMS, nil
+	return followed, nil
 }

@@ -94,17 +94,27 @@ func TestAKafkaExportFitsItsTopicAndFindsWhereThatEnds(t *testing.T) {
 		b.writeAnswers("uneven", 0, "deleted", 20, 1, time.Minute)
 		b.writeAnswers("uneven", 0, "busy", 60, 200, 0)
 		b.writeAnswers("uneven", 1, "quiet", 120, 1, 0)
-		latest, dueAfter, err := b.newSink("uneven").Latest(t.Context(), map[string]int64{"busy": 0, "quiet": 0}, 10*time.Second)
+		latest, dueAfter, err := b.newSink("uneven").Latest(t.Context(), map[string]kafka.Followed{"busy": {}, "quiet": {}}, 10*time.Second)
 		check(t, err)
 		if _, found := latest["deleted"]; !found && dueAfter.UnixMilli() < latest["busy"].EndMS-62_000 || dueAfter.UnixMilli() > latest["busy"].EndMS-9000 {
 			t.Errorf("it finds %v, and all others are due after %v", latest, dueAfter.UnixMilli())
+		}
+	})
+	t.Run("an export that was behind skips nothing", func(t *testing.T) {
+		b.createTopic("behind", 1)
+		b.writeAnswers("behind", 0, "roads", 60, 200, 0)
+		endMS := time.Now().Add(-30 * time.Second).UnixMilli()
+		check(t, b.newSink("behind").Write(t.Context(), []api.Answer{{Query: "lags", EndMS: endMS}}))
+		_, dueAfter, err := b.newSink("behind").Latest(t.Context(), map[string]kafka.Followed{"lags": {}, "roads": {}}, 10*time.Second)
+		if err != nil || dueAfter.UnixMilli() > endMS {
+			t.Errorf("it goes on %d ms after a query's last window: %v", dueAfter.UnixMilli()-endMS, err)
 		}
 	})
 	t.Run("a tombstone hides no answer", func(t *testing.T) {
 		b.createTopic("tidied", 1)
 		b.writeAnswers("tidied", 0, "roads", 3, 1, 0)
 		check(t, b.ProduceSync(t.Context(), &kgo.Record{Topic: "tidied", Key: []byte("roads\tclosed street")}).FirstErr())
-		if latest, _, err := b.newSink("tidied").Latest(t.Context(), map[string]int64{"roads": 0}, time.Second); err != nil || len(latest) != 1 {
+		if latest, _, err := b.newSink("tidied").Latest(t.Context(), map[string]kafka.Followed{"roads": {}}, time.Second); err != nil || len(latest) != 1 {
 			t.Errorf("it finds %v, %v", latest, err)
 		}
 	})

@@ -117,12 +117,18 @@ func (s *Sink) Write(ctx context.Context, answers []api.Answer) error {
 	return context.Cause(ctx)
 }
 
-// Latest returns the topic's last answer of each of some queries, which are given with their times of creation in Unix milliseconds.
+// A Followed is what a Sink needs to know of a query to find its place.
+type Followed struct {
+	Created time.Time
+	Wait    time.Duration // for late readings
+}
+
+// Latest returns the topic's last answer of each of some queries.
 // It may return others' too, such as a deleted query's. The topic has no window of any remaining query that was due after dueAfter,
-// which is zero if the topic is empty. A window's answer is taken to come within answeredWithin.
+// which is zero if the topic is empty, and is before all that the others lack. A window's answer is taken to come within answeredWithin.
 //
 // It reads each partition backwards, in ever longer parts, until each query is found or is newer than what is left.
-func (s *Sink) Latest(ctx context.Context, createdMS map[string]int64, answeredWithin time.Duration) (latest map[string]api.Answer, dueAfter time.Time, _ error) {
+func (s *Sink) Latest(ctx context.Context, queries map[string]Followed, answeredWithin time.Duration) (latest map[string]api.Answer, dueAfter time.Time, _ error) {
 	const firstPart, clockError = 1000, time.Minute
 	starts, err := s.offsetsAt(ctx, earliest)
 	if err != nil {
@@ -131,6 +137,7 @@ func (s *Sink) Latest(ctx context.Context, createdMS map[string]int64, answeredW
 	ends, err := s.offsetsAt(ctx, latestOffset)
 	latest = map[string]api.Answer{}
 	var first, last, unreadUpTo time.Time // of the messages that were read, and the latest time that one of the others may have
+	var behind time.Time                  // when the oldest of the last answers was due, which may be long before it was written
 	for length := int64(firstPart); err == nil; length *= 2 {
 		maps.DeleteFunc(ends, func(partition int32, end int64) bool { return end <= starts[partition] })
 		if len(ends) == 0 {
@@ -144,10 +151,14 @@ func (s *Sink) Latest(ctx context.Context, createdMS map[string]int64, answeredW
 		var newest time.Time
 		oldest, newest, err = s.readPart(ctx, from, ends, latest)
 		last = later(last, newest)
-		needed := last.Add(-answeredWithin)
-		for id, ms := range createdMS {
+		behind = last.Add(-answeredWithin)
+		for id, a := range latest {
+			behind = earlier(behind, time.UnixMilli(resumesAfterMS(&a)).Add(queries[id].Wait))
+		}
+		needed := behind
+		for id, q := range queries {
 			if _, found := latest[id]; !found {
-				needed = slices.MinFunc([]time.Time{needed, time.UnixMilli(ms).Add(-clockError)}, time.Time.Compare)
+				needed = earlier(needed, q.Created.Add(-clockError))
 			}
 		}
 		ends = from
@@ -162,17 +173,27 @@ func (s *Sink) Latest(ctx context.Context, createdMS map[string]int64, answeredW
 		}
 	}
 	if unreadUpTo.IsZero() && !first.IsZero() {
-		return latest, first.Add(-answeredWithin), err
+		return latest, earlier(first.Add(-answeredWithin), behind), err
 	}
 	return latest, unreadUpTo, err
 }
+
+// resumesAfterMS returns the end after which a query's windows are wanted, given its last answer. That may be in the middle of a window.
+func resumesAfterMS(last *api.Answer) int64 {
+	if last.RowsLeft != nil && *last.RowsLeft > 0 {
+		return cmp.Or(last.FirstEndMS, last.EndMS) - 1000
+	}
+	return last.EndMS
+}
+
+func earlier(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }
 
 func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
 // readPart reads the answers between the offsets from and to, and puts each in latest if it is later than
 // the answer there. It returns the time of each partition's first message in that range, and that of the newest message.
 func (s *Sink) readPart(ctx context.Context, from, to map[int32]int64, latest map[string]api.Answer) (oldest map[int32]time.Time, newest time.Time, _ error) {
-	const patience = 30 * time.Second
+	const patience = 2 * time.Minute // The last messages can be read only once a replica that hangs has been dropped.
 	unread := map[int32]kgo.Offset{}
 	for partition, offset := range from {
 		unread[partition] = kgo.NewOffset().At(offset)
@@ -240,14 +261,7 @@ func (s *Sink) offsetsAt(ctx context.Context, when int64) (map[int32]int64, erro
 	} else if err != nil {
 		return nil, err
 	}
-	request := kmsg.NewPtrListOffsetsRequest()
-	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: s.topic}}
-	for _, p := range described.Topics[0].Partitions {
-		asked := kmsg.NewListOffsetsRequestTopicPartition()
-		asked.Partition, asked.Timestamp = p.Partition, when
-		request.Topics[0].Partitions = append(request.Topics[0].Partitions, asked)
-	}
-	reply, err := request.RequestWith(ctx, s.producer)
+	reply, err := offsetsRequest(s.topic, described.Topics[0].Partitions, when).RequestWith(ctx, s.producer)
 	offsets := map[int32]int64{}
 	for i := 0; err == nil && i < len(reply.Topics); i++ {
 		for _, p := range reply.Topics[i].Partitions {
@@ -255,4 +269,18 @@ func (s *Sink) offsetsAt(ctx context.Context, when int64) (map[int32]int64, erro
 		}
 	}
 	return offsets, err
+}
+
+// offsetsRequest asks as a tool does, and not as a consumer, which is told only of the messages that all replicas have.
+// The last export's may be beyond those, and would be written again.
+func offsetsRequest(topic string, partitions []kmsg.MetadataResponseTopicPartition, when int64) *kmsg.ListOffsetsRequest {
+	const debuggingReplica = -2
+	request := kmsg.NewPtrListOffsetsRequest()
+	request.ReplicaID, request.Topics = debuggingReplica, []kmsg.ListOffsetsRequestTopic{{Topic: topic}}
+	for _, p := range partitions {
+		asked := kmsg.NewListOffsetsRequestTopicPartition()
+		asked.Partition, asked.Timestamp = p.Partition, when
+		request.Topics[0].Partitions = append(request.Topics[0].Partitions, asked)
+	}
+	return request
 }

@@ -35,3 +35,9 @@ func TestNothingOfASinkThatHasEndedIsDeliveredLater(t *testing.T) {
 		t.Errorf("the connection ends with %v", err)
 	}
 }
+
+func TestASinkAsksForTheEndOfTheLeadersLog(t *testing.T) {
+	if asConsumer := kmsg.NewPtrListOffsetsRequest(); offsetsRequest("answers", nil, latestOffset).ReplicaID >= asConsumer.ReplicaID {
+		t.Error("it would not be told of messages that a replica lacks")
+	}
+}
