@@ -23,6 +23,10 @@ func (l *leader) tendArchive(now node.Now, b *state.Batch) {
 	times := cmp.Or(l.state.View.City, c).Schedule // The view's schedule is preferred, since the city file lacks any raise of late_s.
 	switch retained, piece := times.Retained(reading.SecondOf(millis)), c.ArchivePiece(); {
 	case !is.On():
+		// Mergers leave an expired bin to the archive, and report it as written.
+		if passed := min(max(cluster.Recorded, cluster.HistoryLead.Before), times.Retained(l.clock.Second(now))); was.On() && was.Before+piece <= passed {
+			l.auditGivingUp(now, was.Before, passed, "the archive was turned off before it had their readings", nil)
+		}
 	case was.On():
 		archived, _ := l.layouts.written(func(p *wire.Written) reading.Second { return p.Archived })
 		is.Before = max(is.Before, archived)

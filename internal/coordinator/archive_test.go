@@ -1,13 +1,16 @@
 package coordinator
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // runWithoutArchive runs a cluster with a retention of 10 s for 40 s. The function restarts its coordinators with some archive_days.
@@ -91,4 +94,17 @@ func TestTheArchiveIsShortenedOnlyOnceAllCoordinatorsAgree(t *testing.T) {
 	want(first, 30, 50)
 	restart(second, 1, 5)
 	want(first, 1, 5)
+}
+
+func TestTurningOffAnArchiveThatIsBehindAnnouncesTheBinsThatWaitedForIt(t *testing.T) {
+	w, restartWith := runWithoutArchive(t)
+	passed := restartWith(7).Before + 60
+	w.Run(70 * time.Second)
+	w.hosts["merger-0"].role.written = wire.Written{Recorded: passed, OthersRecorded: passed}
+	w.Run(5 * time.Second)
+	restartWith(0)
+	all, err := control.DecodeAudit(w.expect(nil, control.Request{ReadAudit: &control.AuditStart{}}).Audit)
+	if err != nil || !slices.ContainsFunc(all, func(e api.AuditEntry) bool { return e.Action == control.AbandonAction }) {
+		t.Errorf("the audit log has %+v (%v)", all, err)
+	}
 }

@@ -72,6 +72,8 @@ func (l *leader) serveAndAudit(now node.Now, b *state.Batch, r *control.Request)
 		for _, w := range revocation {
 			note.record(&w, w.Old, millis)
 		}
+	case r.Audit != nil && r.Audit.Action == control.AbandonAction:
+		l.ownNote(now)(r.Audit.Action, r.Audit.Detail, r.Audit.Subjects...)
 	case r.Audit != nil:
 		note(fmt.Sprintf("%.100s", r.Audit.Action), r.Audit.Detail, r.Audit.Subjects...)
 	default:

@@ -2,12 +2,12 @@ package coordinator
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -87,7 +87,8 @@ func (l *leader) auditReports(now node.Now, reports []wire.Written, from, to rea
 }
 
 func (l *leader) auditGivingUp(now node.Now, from, to reading.Second, why string, ids []string) {
-	l.ownNote(now)("history.abandon", fmt.Sprintf("the missing bins from %s to %s: %s", utc(from.Millis()), utc(to.Millis()), why), ids...)
+	e := control.AbandonedBins(from, to, why, ids)
+	l.ownNote(now)(e.Action, e.Detail, e.Subjects...)
 }
 
 // A keyCheckpoint says that all queries with later keys were registered after a second.

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // Mend makes from the archive the bins that history still lacks once mergers have stopped trying, which is after the retention. It
@@ -25,12 +26,23 @@ func (s *Source) Mend(ctx context.Context, kept *history.History, queries []*vie
 		from = max(from, notes[0])
 	}
 	for ; from < end && ctx.Err() == nil; from += span {
+		s.unmade = wire.GivenUp{}
 		err = cmp.Or(err, s.mendSpan(ctx, kept, queries, nil, from, from+span), s.mendDeleted(ctx, kept, queries, from, from+span))
+		if err == nil && s.unmade.To != 0 && s.GiveUp != nil {
+			err = s.GiveUp(ctx, s.unmade)
+		}
 		if err == nil {
 			err = writeNote(ctx, s.Archive, name, progress{0: from + span})
 		}
 	}
 	return cmp.Or(err, ctx.Err())
+}
+
+// noteUnmade notes a bin of arrival that a query still lacks. Mergers announce those that they did not leave to the archive.
+func (s *Source) noteUnmade(q *view.Query, arrival reading.Second) {
+	if s.Cluster.Archives(arrival) && arrival >= s.Cluster.First {
+		s.unmade.Add(q.ID, arrival, arrival+reading.Second(s.Archive.City.HistoryBinS))
+	}
 }
 
 // mendDeleted mends a span of the deleted queries, as far as it adds to their bins, from their definitions in the store.
@@ -81,6 +93,9 @@ func (s *Source) mendRows(ctx context.Context, kept *history.History, queries []
 	}
 	written := map[uint64][]reading.Second{}
 	for _, q := range lacking {
+		for row := range list.Of(q.HistoryKey()).Rows() {
+			s.noteUnmade(q, row.Arrival)
+		}
 		if ends[q.HistoryKey()] != 0 {
 			written[q.HistoryKey()] = []reading.Second{from - c.Schedule.Late() - length, from}
 		}

@@ -3,6 +3,8 @@ package ask
 import (
 	"context"
 	"errors"
+	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 func (w *world) kept() *history.History {
@@ -121,4 +124,20 @@ func TestABinThatComesWhileAnEarlierOneStillWaitsIsBackfilled(t *testing.T) {
 		w.must(err)
 	}
 	w.checkHistory(&q, 25*bin, 26*bin)
+}
+
+func TestMendingAnnouncesTheBinsThatItCannotMakeOnce(t *testing.T) {
+	w, lost := newWorld(t), monday+4*past.Hour+bin
+	w.must(w.files.Remove(t.Context(), fmt.Sprintf("c/_archive/recent/s%d-%d_h2.parquet", lost, lost+bin)))
+	var announced []wire.GivenUp
+	w.GiveUp = func(_ context.Context, g wire.GivenUp) error {
+		announced = append(announced, g)
+		return nil
+	}
+	for range 2 {
+		w.must(w.Mend(t.Context(), w.kept(), []*view.Query{wide}, past.Hour))
+	}
+	if want := []wire.GivenUp{{From: lost, To: lost + bin, IDs: []string{wide.ID}}}; !reflect.DeepEqual(announced, want) {
+		t.Errorf("it announced %+v, and not %+v", announced, want)
+	}
 }

@@ -107,6 +107,9 @@ func (f *SegmentFiller) fill(ctx context.Context, s *Source, kept *history.Histo
 	}
 	for ; from < to; from += length {
 		spans, importedMS, whole := s.countedSpans(q, binsEnd, counts, from)
+		if !whole && !stored.Has(key, from, history.Everywhere) {
+			s.noteUnmade(q, from)
+		}
 		switch {
 		case !whole && from+length > s.Cluster.Archive.Before: // The rest may yet come.
 			return from, nil

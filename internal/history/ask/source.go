@@ -35,6 +35,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
@@ -50,6 +51,10 @@ type Source struct {
 	Patience time.Duration
 	// Memory is the bytes that making bins may take, or 0 for no limit.
 	Memory int
+	// GiveUp, if set, is told of the bins that Mend passes although it could not make them.
+	GiveUp func(context.Context, wire.GivenUp) error
+
+	unmade wire.GivenUp // of the span that is being mended
 
 	// earlierLate is set once a scan has met an earlier cluster's delayed readings, which this cluster's late_s may not allow for. They
 	// then count as if they had come on time, and scans read on past their end to find them.

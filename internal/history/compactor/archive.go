@@ -9,10 +9,12 @@ import (
 
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/ask"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // An archiveTask compacts and expires the archive, finishes the imports that were cut short, and makes the
@@ -39,6 +41,9 @@ func (t *archiveTask) plan(now node.Now) work {
 		return nil
 	}
 	s, kept := t.source(now), t.history()
+	s.GiveUp = func(ctx context.Context, g wire.GivenUp) error {
+		return t.call(ctx, control.Request{Audit: control.AbandonedBins(g.From, g.To, "the archive lacks their readings too", g.IDs)})
+	}
 	return func(ctx context.Context) (time.Duration, error) {
 		a, hour := s.Archive, past.HourOf(end)
 		err := errors.Join(
