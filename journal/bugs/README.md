@@ -8,6 +8,14 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [After an upgrade, a stale note takes a later jam for its own](a-stale-note-takes-a-later-jam.md)
 - [A queue's true speeds passed for another unit](a-queue-passed-for-another-unit.md)
 - [A merger that had not heard of an added grace left its readings out of history](an-old-view-left-an-added-grace-out-of-history.md)
+- [The bins at both ends of a long stop were skipped](the-bins-at-a-stops-ends-were-skipped.md)
+- [A deleted query's last bins never got their late readings](a-deleted-query-lacked-its-late-readings.md)
+- [The upgrade from 0.9.0 lost bins of queries that had just been deleted or backfilled](the-upgrade-lost-bins-of-deleted-and-backfilled-queries.md)
+- [After a snapshot from before a raise of `late_s`, the archive could not be read](a-snapshot-left-the-archive-unreadable.md)
+- [After a snapshot was put back, the hourly backup replaced the one that was to be restored](a-backup-replaced-a-later-one.md)
+- [A move with a copy of the old cluster's folder left the old maps behind](a-move-left-the-old-maps-behind.md)
+- [A rule could not be restored once one of its segments had left the map](a-rule-on-a-closed-street-could-not-be-restored.md)
+- [A file that vanishes from the store is not reported](a-file-that-vanishes-is-not-reported.md) **Open.**
 - [A close rested on a log that its holders had replaced](a-close-rested-on-a-replaced-log.md)
 - [Python's sender took any refusal as final](pythons-sender-took-any-refusal-as-final.md)
 - [A short gap, or a new refresh, hid an alert in silence](a-short-gap-hid-an-alert.md)
@@ -171,6 +179,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A new owner of the alerts ended one on a segment of a newer map](a-new-owner-ended-a-segments-alert.md)
 - [After a gateway lost the coordinators, a webhook's last post was a false "firing"](a-late-alert-was-the-last-word.md)
 - [A day that was expiring showed files that had been replaced](an-expiring-day-showed-replaced-files.md)
+- [A restore gave a query the history of another filter](a-restore-gave-a-query-another-filters-history.md)
 - [A copy of a machine was taken for a restart, and a successor began while the original still saved readings](a-copied-machine-was-taken-for-a-restart.md)
 - [After a street was changed, the page's list showed Waiting in place of its standstill](the-list-dropped-a-changed-streets-standstill.md)
 - [After a false `--earlier-stopped`, answers lacked the old log's readings for good](a-false-word-leaves-two-logs.md)
@@ -618,6 +627,10 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The first episode of a long outage was posted among later ones](the-first-episode-of-an-outage-lost-its-turn.md)
 - [A removed history got its last bins back](late-bins-brought-a-removed-history-back.md)
 - [Seats move after all stations are healthy](seats-move-after-all-are-healthy.md) **A limit.**
+- [An absent store got a network's query suspended](an-absent-store-suspended-a-networks-query.md)
+- [After a long outage, bins waited for the hourly mending](bins-waited-for-the-hourly-mending.md)
+- [A rotten file of the archive hid readings that the stations still had](a-rotten-file-hid-what-the-stations-had.md)
+- [Bins that were left to the archive were lost without a notice](bins-that-were-left-to-the-archive-went-unannounced.md)
 - [A coordinator's check of its disk erased its vote](a-check-of-the-disk-erased-a-vote.md)
 - [An `up` that failed counted as the city's first cluster](a-failed-up-counted-as-a-cluster.md)
 - [A change that a gateway heard of late took its streams back](a-change-heard-of-late-took-a-stream-back.md)
