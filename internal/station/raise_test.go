@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -89,4 +90,18 @@ func TestAGroupThatHasYetToTakeALateSUpSettlesResendsAsBefore(t *testing.T) {
 		t.Fatal("the sender's station does not take the readings for delayed ones")
 	}
 	sender.want(readings, reading.Saved, reading.Late)
+}
+
+func TestAReadingThatHasExpiredStaysSoAfterARaise(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, func(f *city.File) { f.LateS, f.RetentionS, f.HistoryBinS, f.HistoryHoldS = 5, 10, 10, 10 })
+	old, writer := c.someReadings(1), c.members(0)[0]
+	writer.kill()
+	writer.start()
+	c.await(20*time.Minute, "forgetting the epoch", func() bool { return c.row(0).Epochs[0].First > old[0].Second() })
+	writer.want(old, reading.Expired)
+	c.ask(control.Request{RaiseLate: 3600})
+	c.await(time.Minute, "the raise", func() bool { return c.statedFrom() != 0 })
+	c.Run(20 * sec)
+	writer.want(old, reading.Expired)
 }

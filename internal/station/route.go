@@ -94,11 +94,14 @@ func (g *group) take(now node.Now, from acks.Origin, b packed.Batch) bool {
 		return true
 	}
 	late, known := g.lateOf(second)
+	if !known { // The second's epoch may be forgotten by now. None has a longer late_s than the city had then.
+		late = s.view.City.Schedule.LateOf(second)
+	}
 	switch {
+	case second+late < s.horizon(now) && s.knowsTime(now) && (s.router.KnowsLate(second) || known && second <= g.newestOver()):
+		s.replies.Statuses(from, slices.Repeat([]reading.Status{reading.Expired}, b.Len()), nil)
 	case !known:
 		return false
-	case second+late < s.horizon(now) && s.knowsTime(now) && (s.router.KnowsLate(second) || second <= g.newestOver()):
-		s.replies.Statuses(from, slices.Repeat([]reading.Status{reading.Expired}, b.Len()), nil)
 	case g.row().Inherits(second) && second >= s.view.Cluster.First:
 		return g.lookUpInherited(now, from, b)
 	case late > 0:

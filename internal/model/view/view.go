@@ -235,7 +235,7 @@ func (v *View) TakenUp(graceMS int) (from reading.Second, lacking []city.Station
 	for id, g := range v.Groups {
 		if i := slices.IndexFunc(g.Epochs, func(e epoch.Epoch) bool { return e.First != 0 && v.City.Schedule.GraceMS(e.Late()) >= int64(graceMS) }); i >= 0 {
 			from = max(from, g.Epochs[i].First)
-		} else {
+		} else if !g.Retired { // A retired group takes no readings, and gets no further epoch.
 			lacking = append(lacking, id)
 		}
 	}
