@@ -25,6 +25,7 @@ func (s *Station) newRouter(queue *kept.Store) *router.Router {
 	return router.New(router.Config{
 		Self: s.name, Run: s.Run, Secret: s.Secret, Env: s.Env, View: s.view, Schedule: s.schedule,
 		Queue:        queue,
+		KeptInMemory: s.keptInMemory(),
 		ForwardLocal: func(now node.Now, f *wire.Forward) { s.receiveForward(now, s.name, f) },
 		QueueLimit:   func() int { return limits.ForwardQueueBytes },
 		Uplink:       s.meter.UplinkLimit,
@@ -36,6 +37,11 @@ func (s *Station) newRouter(queue *kept.Store) *router.Router {
 		IgnoresLeap:  func(now node.Now) bool { return s.host.IgnoredLeap(now) != 0 },
 		Answered:     s.metrics.Answered,
 	})
+}
+
+// keptInMemory returns how many kept readings the router may hold: as much smaller a part of the most as the index's memory is.
+func (s *Station) keptInMemory() int {
+	return max(2*kept.LotSize, router.MaxKept*min(s.indexMemory(), MostIndexMemory)/MostIndexMemory)
 }
 
 // Offer takes a sender's readings, and calls done exactly once with the status of each. It does not keep the slice.

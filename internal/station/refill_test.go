@@ -82,3 +82,21 @@ func TestTheIndexesOfSeveralBusyGroupsShareOneBudget(t *testing.T) {
 		t.Errorf("together they keep %d bytes of %d", total, memory)
 	}
 }
+
+func TestAClosedEpochKeepsNoEntriesInMemory(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	members, at, readings := c.members(0), c.Second(), c.someReadings(2)
+	members[0].want(readings[:1], reading.Saved)
+	c.powerCut()
+	c.awaitHealth(20 * sec)
+	c.Run(10 * sec)
+	for _, n := range members {
+		for seat := range n.seats {
+			if seat.Epoch().Closed && seat.Entries(at) != nil {
+				t.Errorf("%s has a second of epoch %v in memory", n.Name, seat.id)
+			}
+		}
+	}
+	members[0].want(readings, reading.Saved, reading.Late)
+}

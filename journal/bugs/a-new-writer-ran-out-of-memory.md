@@ -10,6 +10,9 @@ Also, each index could take the whole budget less an equal share for each other,
 **Fix.** A refill decodes seconds until it has a sixteenth of the budget, and indexes them before it goes on. Those bytes and the decoder's dictionaries count against the index, which spills to make room. While refills hold much, a station's other groups wait, and take turns by period.
 An index gets what the others leave, and at least an equal share.
 
-**Cost.** Decoding and indexing of a large period no longer overlap with another group's, and a refill waits for more writes of the index.
+That left one death in place of 22. A profile of a restarted writer, at 440 MB, showed two more things that no budget knew: 91 MB of the closed epoch's last entries, and 93 MB of the router's kept readings, a million whatever the memory.
+A closed epoch's entries now stay only on disk, and the kept readings in memory shrink with the index's budget.
 
-**Test.** `TestANewWriterDecodesNoMoreOfASurgeAtOnceThanItsBudgetAllows` and `TestTheIndexesOfSeveralBusyGroupsShareOneBudget` in internal/station.
+**Cost.** Decoding and indexing of a large period no longer overlap with another group's, and a refill waits for more writes of the index. A station with under 2 GB keeps more of its unconfirmed readings only on disk.
+
+**Test.** `TestANewWriterDecodesNoMoreOfASurgeAtOnceThanItsBudgetAllows`, `TestTheIndexesOfSeveralBusyGroupsShareOneBudget` and `TestAClosedEpochKeepsNoEntriesInMemory` in internal/station.

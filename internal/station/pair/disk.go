@@ -215,6 +215,10 @@ func (h *Host) sync(now node.Now) time.Duration {
 	wanted, lazy := false, d.untidy > 0 || len(d.drops) > 0
 	for _, m := range h.members {
 		wanted, lazy = wanted || m.touched, lazy || m.dirty
+		if m.row.Closed && !m.dirty && !m.unloaded { // After a surge its last seconds are large, and the next writer needs the memory.
+			m.log.forgetEntries(m.log.mark)
+			m.unloaded = true
+		}
 	}
 	if !wanted && !lazy {
 		return never

@@ -36,6 +36,7 @@ type Member struct {
 
 	synced         stored // what is on disk
 	dirty, touched bool   // dirty: the disk lacks some change; touched: that change is worth a sync of its own
+	unloaded       bool   // the epoch is closed, and all its entries are only on disk
 
 	closesUntil time.Duration // it is expected to take part in closing commits until then
 
@@ -92,7 +93,7 @@ func (m *Member) SealOf(s reading.Second) (Seal, bool) {
 }
 
 // Entries returns a second's entries if they are in memory, as they are for the seconds after Sealed, and for up to Config.Keep seconds
-// before. They must not be changed. A member has no entries for the seconds that were sealed while it was not in the pair.
+// before, until the epoch is closed. They must not be changed. A member has no entries for the seconds that were sealed while it was not in the pair.
 func (m *Member) Entries(s reading.Second) [][]byte {
 	if kept := m.log.seconds[s]; kept != nil {
 		return kept.entries
