@@ -49,7 +49,7 @@ func (g *group) findHeld(e *epoch.Epoch, from, through reading.Second, done func
 		return
 	}
 	isLogged := func(at reading.Second) bool { return slices.Contains(logged, at) }
-	g.logOf(logged[0]).readBack(logged[0], isLogged, func(now node.Now, seconds map[reading.Second]*ledger.Second, _ [][]byte) {
+	g.logOf(logged[0]).readBack(logged[0], isLogged, func(now node.Now, seconds map[reading.Second]*ledger.Second, _ [][]byte, _ bool) {
 		done(now, append(held, slices.DeleteFunc(logged, func(at reading.Second) bool { return seconds[at] == nil })...))
 	})
 }

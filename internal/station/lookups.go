@@ -112,7 +112,7 @@ func (g *group) load(at reading.Second, done func(node.Now, [][]byte)) {
 		return
 	}
 	wanted := func(at reading.Second) bool { return isEvicted(at) && seat.Vouches(at) }
-	seat.readBack(at, wanted, func(now node.Now, seconds map[reading.Second]*ledger.Second, entries [][]byte) {
+	seat.readBack(at, wanted, func(now node.Now, seconds map[reading.Second]*ledger.Second, entries [][]byte, _ bool) {
 		for at, second := range seconds {
 			if second != nil {
 				g.remember(now, second)

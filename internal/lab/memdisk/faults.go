@@ -113,6 +113,13 @@ func (d *Disk) FailSyncs(n int) {
 	d.failingSyncs = n
 }
 
+// FailReads makes every read of a file in the given folders fail, until the next call.
+func (d *Disk) FailReads(paths ...string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.failingReads = paths
+}
+
 // An Image is a copy of all files, by folder and name.
 type Image map[string]map[string][]byte
 

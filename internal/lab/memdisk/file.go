@@ -38,6 +38,7 @@ func (n *inode) change(w write) {
 }
 
 type file struct {
+	folder string
 	disk   *Disk
 	inode  *inode
 	boot   int
@@ -61,6 +62,9 @@ func (f *file) ReadAt(b []byte, at int64) (read int, err error) {
 	err = f.with(func(n *inode) error {
 		if at < 0 {
 			return fs.ErrInvalid
+		}
+		if slices.Contains(f.disk.failingReads, f.folder) {
+			return ErrIO
 		}
 		f.disk.stats.Read += int64(len(b))
 		read = copy(b, n.data[min(at, int64(len(n.data))):])

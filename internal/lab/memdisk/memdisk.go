@@ -32,7 +32,8 @@ type Disk struct {
 	nearlyFull   bool
 	capacity     int64 // 0 for no limit
 	failingSyncs int
-	changesLeft  int // until the power is cut; negative for no limit
+	failingReads []string // folders
+	changesLeft  int      // until the power is cut; negative for no limit
 	stats        Stats
 }
 
@@ -130,7 +131,7 @@ func (f folder) Create(name string) (opened disk.File, err error) {
 		default:
 			dir.change(rename{to: name, file: &inode{}})
 		}
-		opened = &file{disk: f.disk, inode: dir.names[name], boot: f.disk.boot}
+		opened = &file{disk: f.disk, folder: f.path, inode: dir.names[name], boot: f.disk.boot}
 		return nil
 	})
 	return opened, err
@@ -141,7 +142,7 @@ func (f folder) Open(name string) (opened disk.File, err error) {
 		if dir.names[name] == nil {
 			return f.missing("open", name)
 		}
-		opened = &file{disk: f.disk, inode: dir.names[name], boot: f.disk.boot}
+		opened = &file{disk: f.disk, folder: f.path, inode: dir.names[name], boot: f.disk.boot}
 		return nil
 	})
 	return opened, err

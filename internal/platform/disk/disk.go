@@ -12,6 +12,7 @@ package disk
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"syscall"
 )
 
@@ -45,6 +46,12 @@ type File interface {
 	// Sync makes the contents and the size durable. If it fails, the unsynced writes may be
 	// gone, and a later Sync that succeeds says nothing about them.
 	Sync() error
+}
+
+// Failed reports whether the error of an open or a read says nothing about the file's contents, since it may pass. A file that is
+// missing, or shorter than expected, is no such error.
+func Failed(err error) bool {
+	return err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, fs.ErrNotExist)
 }
 
 // ReadFile returns all of a file.

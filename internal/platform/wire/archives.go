@@ -67,4 +67,6 @@ type RepairReply struct {
 	Series
 	Frames  [][]byte
 	Through reading.Second
+	// Unreadable says that the sender has left out frames which its disk may yet return.
+	Unreadable bool `cbor:",omitempty"`
 }

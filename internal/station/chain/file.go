@@ -108,7 +108,7 @@ func cutRow(b []byte) (r row, rest []byte, ok bool) {
 	return r, b[size+8:], true
 }
 
-// Open reads the chains in a folder. What cannot be read is left out.
+// Open reads the chains in a folder. What is damaged is left out. It fails if the disk cannot be read.
 func Open(folder disk.Folder, env node.Env) (*Store, error) {
 	s := &Store{folder: folder, env: env, chains: map[epoch.ID]*Chain{}}
 	names, err := folder.List()
@@ -125,7 +125,10 @@ func Open(folder disk.Folder, env node.Env) (*Store, error) {
 		// The last process may have died between a write and its sync, and Add does not write again a digest that the chain has.
 		// So the newest file is synced now, or else its digests count as unsaved.
 		durable := i < len(names)-1 || s.syncFile(name) == nil
-		b, _ := disk.ReadFile(folder, name)
+		b, err := disk.ReadFile(folder, name)
+		if disk.Failed(err) {
+			return nil, fmt.Errorf("reading the digests in %s: %w", name, err)
+		}
 		for r, rest, ok := cutRow(b); ok; r, rest, ok = cutRow(rest) {
 			f.note(r)
 			c, link := s.Of(r.id), r.Base

@@ -44,7 +44,11 @@ func Open(folder disk.Folder, env node.Env) (*Store, error) {
 	for _, name := range names {
 		var k key
 		fmt.Sscanf(name, nameFormat, &k.group, &k.second)
-		if _, intact := s.read(k); intact && name == k.name() {
+		_, intact, err := s.read(k)
+		if err != nil {
+			return nil, fmt.Errorf("reading the copy of a log in %s: %w", name, err)
+		}
+		if intact && name == k.name() {
 			s.held[k] = true
 		} else {
 			_ = folder.Remove(name) // If this fails, the next start tries again.
@@ -85,29 +89,34 @@ func (s *Store) Write(group city.StationID, second reading.Second, entries [][]b
 	})
 }
 
-// Read gives done a second's entries. If they cannot be read, the store no longer has them.
+// Read gives done a second's entries. If they are damaged, the store no longer has them.
 func (s *Store) Read(group city.StationID, second reading.Second, done func(_ node.Now, entries [][]byte, ok bool)) {
 	k := key{group, second}
 	var entries [][]byte
 	var ok bool
+	var err error
 	s.env.Background(func() {
-		entries, ok = s.read(k)
-		if !ok {
+		entries, ok, err = s.read(k)
+		if !ok && err == nil {
 			_ = s.folder.Remove(k.name())
 		}
 	}, func(now node.Now) {
-		if !ok {
+		if !ok && err == nil {
 			delete(s.held, k)
 		}
 		done(now, entries, ok)
 	})
 }
 
-func (s *Store) read(k key) (entries [][]byte, ok bool) {
+// read reports false if a second's file is missing or damaged, and an error if the disk has failed to tell.
+func (s *Store) read(k key) (entries [][]byte, ok bool, _ error) {
 	b, err := disk.ReadFile(s.folder, k.name())
+	if disk.Failed(err) {
+		return nil, false, err
+	}
 	end := len(b) - 8
 	ok = err == nil && end >= 0 && binary.LittleEndian.Uint64(b[end:]) == xxhash.Sum64(b[:end]) && cbor.Unmarshal(b[:end], &entries) == nil
-	return entries, ok
+	return entries, ok, nil
 }
 
 // Forget removes the seconds before one.

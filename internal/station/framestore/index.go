@@ -16,7 +16,10 @@ type entry struct {
 	segment   uint32 // 0 while the frame is only in memory
 	offset    uint32 // of the frame's own bytes
 	size      uint32
-	damaged   bool // the last attempt to read it failed
+	damaged   bool // the last attempt to read it failed, or it is unsynced; it counts as missing here
+	// unreadable says that the attempt failed by an error of the disk, so the frame may be intact, and may be the last copy.
+	unreadable bool
+	unsynced   bool // it was found at the start in a file that could not be synced
 }
 
 // A record is an entry with its series.
@@ -99,6 +102,16 @@ func (idx *seriesIndex) sums(from, to reading.Second) []uint64 {
 		}
 	}
 	return sums
+}
+
+// offered is the digest that other stations are sent. It includes the unreadable frames, so that a station which lacks them asks.
+func (idx *seriesIndex) offered(from, to reading.Second) (digest uint64) {
+	for _, e := range idx.between(from, to) {
+		if !e.damaged || e.unreadable {
+			digest += e.sum
+		}
+	}
+	return digest
 }
 
 // digest returns the sum of the checksums of the intact frames in a range, by which two stores compare that range.

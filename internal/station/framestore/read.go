@@ -22,10 +22,11 @@ const chunkBytes = 128 << 10
 // The approximate CPU times to read and check a kilobyte of compressed frames, and to decompress a kilobyte.
 const workPerStoredKB, workPerKB = 200 * time.Nanosecond, 500 * time.Nanosecond
 
-// An item is a frame to be read. A read that fails sets damaged in this copy of its entry, and noteDamage later tells the index.
+// An item is a frame to be read. The read records its outcome in this copy of its entry, and noteDamage later tells the index.
 type item struct {
 	entry
 	bytes []byte // if it is not on disk yet
+	tried bool
 }
 
 func (it item) onDisk() bool { return it.segment != 0 }
@@ -43,10 +44,15 @@ type readJob struct {
 	frames  [][]byte // valid until release
 	work    time.Duration
 	through reading.Second
+	// unreadable says that some frame was left out for an error of the disk.
+	unreadable bool
 
 	*buffers
 	file    disk.File // nil if it could not be opened
 	segment uint32
+	// the outcome of opening that file, and whether the disk failed to open it or to read the latest chunk
+	openErr error
+	failed  bool
 }
 
 // buffers are pooled because replies are large and frequent, and an idle station should hold none.
@@ -86,7 +92,9 @@ func (j *readJob) run(folder disk.Folder) {
 			stored = chunk[:it.size]
 			chunk = chunk[min(len(chunk), len(stored)+prefixSize):]
 		}
-		it.damaged = !j.isIntact(it, stored)
+		it.tried, it.damaged = true, !j.isIntact(it, stored)
+		it.unreadable = it.damaged && j.failed
+		j.unreadable = j.unreadable || it.unreadable
 		if !it.damaged && !j.checkOnly {
 			j.take(stored)
 		}
@@ -124,15 +132,17 @@ func (j *readJob) read(folder disk.Folder, items []item) []byte {
 	if j.segment != first.segment {
 		j.closeFile()
 		j.segment = first.segment
-		if file, err := folder.Open(segmentName(first.segment)); err == nil {
+		var file disk.File
+		if file, j.openErr = folder.Open(segmentName(first.segment)); j.openErr == nil {
 			j.file = file
 		}
 	}
 	j.chunk = resize(j.chunk, int(end-first.offset))
-	n := 0
+	n, err := 0, j.openErr
 	if j.file != nil {
-		n, _ = j.file.ReadAt(j.chunk, int64(first.offset))
+		n, err = j.file.ReadAt(j.chunk, int64(first.offset))
 	}
+	j.failed = disk.Failed(err)
 	clear(j.chunk[n:])
 	return j.chunk
 }

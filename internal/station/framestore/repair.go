@@ -53,7 +53,7 @@ type repairTask struct {
 	through   reading.Second // the last second that the digests cover
 	final     bool           // the digests are final, by areFinal
 	round     int            // the startupRepair's round when the digests came
-	// the task has passed over frames that could not be checked yet, or that this station had yet to read, and so does not count as finished
+	// the task has passed over frames that could not be checked or read yet, and so does not count as finished
 	unchecked  bool
 	unproved   bool           // the peer, a former member, has sent a frame whose digest no member has
 	epochs     finishedEpochs // the epochs that the peer had finished
@@ -130,7 +130,7 @@ func (st *Store) digests(idx *seriesIndex) *wire.FrameDigests {
 	_, margin := st.kind.Kept(st.view.City.Schedule)
 	m.From = max(idx.entries[0].second, st.Wanted(idx.series.Group, st.oldestCompared(idx), margin/2))
 	for from := m.From; from <= m.To; from += wire.DigestSpan {
-		m.Digests = append(m.Digests, idx.digest(from, min(from+wire.DigestSpan-1, m.To)))
+		m.Digests = append(m.Digests, idx.offered(from, min(from+wire.DigestSpan-1, m.To)))
 	}
 	return m
 }
@@ -277,7 +277,7 @@ func (st *Store) receiveRepairRequest(now node.Now, from string, m *wire.RepairR
 	st.request(now, request{
 		peer: from, series: m.Series, from: m.From, to: m.To, except: slices.Sorted(slices.Values(m.Have)),
 		reply: func(j *readJob) wire.Message {
-			return &wire.RepairReply{ID: m.ID, Series: m.Series, Frames: j.frames, Through: j.through}
+			return &wire.RepairReply{ID: m.ID, Series: m.Series, Frames: j.frames, Through: j.through, Unreadable: j.unreadable}
 		},
 	})
 }
@@ -297,6 +297,7 @@ func (st *Store) receiveRepairReply(now node.Now, from string, m *wire.RepairRep
 	if hadGaps {
 		idx.formers.filled += st.repaired - repaired
 	}
+	task.unchecked = task.unchecked || m.Unreadable
 	p := &task.mismatches[len(task.mismatches)-1]
 	if m.Through < p.next {
 		m.Through = p.to // the peer no longer has what it offered

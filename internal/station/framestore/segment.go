@@ -124,33 +124,52 @@ func (s *openSegment) abandon(folder disk.Folder) {
 	}
 }
 
-// recoverSegment returns the frames of a file from an earlier run that are known to be durable.
-func recoverSegment(kind Kind, folder disk.Folder, number uint32) []record {
-	file, err := folder.Open(segmentName(number))
+// recoverSegment returns the frames of a file from an earlier run. It fails if the disk does, since a file that seemed to have
+// no frames would be removed, and a footer for a part of them would hide the rest.
+func recoverSegment(kind Kind, folder disk.Folder, number uint32) ([]record, error) {
+	opened, err := folder.Open(segmentName(number))
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	defer file.Close()
-	size, err := file.Size()
+	defer opened.Close()
+	size, err := opened.Size()
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	size = min(size, math.MaxUint32)
-	if records, ok := readFooter(file, size, number); ok {
-		return records
+	file := &watchedFile{File: opened}
+	if records, ok := readFooter(file, size, number); ok || file.failure != nil {
+		return records, file.failure
 	}
 	// The last run may have died between a write and its sync. The frames that are found
 	// now will not be written again, so they are made durable first, or else left to be repaired.
 	synced := file.Sync() == nil
 	records := scan(kind, file, size, number)
+	if file.failure != nil {
+		return nil, file.failure
+	}
 	if synced {
 		_, _ = file.WriteAt(encodeFooter(records), size)
-		return records
+		return records, nil
 	}
 	for i := range records {
-		records[i].damaged = true
+		records[i].damaged, records[i].unsynced = true, true
 	}
-	return records
+	return records, nil
+}
+
+// A watchedFile remembers a read that has failed for another reason than the file's end.
+type watchedFile struct {
+	disk.File
+	failure error
+}
+
+func (f *watchedFile) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(b, offset)
+	if disk.Failed(err) {
+		f.failure = err
+	}
+	return n, err
 }
 
 // scan finds the intact frames of a file. It steps over a damaged frame, and stops at a damaged size.

@@ -76,7 +76,7 @@ func (st *Store) receiveFetch(now node.Now, from string, m *wire.FetchRequest) {
 		}
 	}
 	r.reply = func(j *readJob) wire.Message {
-		notYet := len(j.frames) == 0 && st.WillMake != nil && st.WillMake(r.series, r.from, r.to)
+		notYet := len(j.frames) == 0 && (j.unreadable || st.WillMake != nil && st.WillMake(r.series, r.from, r.to))
 		return &wire.FetchReply{ID: m.ID, Frames: j.frames, Through: j.through - m.Delay, NotYet: notYet}
 	}
 	st.request(now, r)
@@ -191,20 +191,18 @@ func (st *Store) finish(now node.Now, r request, job *readJob) {
 	st.noteDamage(r.series, job)
 }
 
-// noteDamage marks in the index the frames that a read could not get, so that they count as missing and are repaired. It skips an
-// entry that has been written elsewhere meanwhile.
+// noteDamage marks in the index the frames that a read could not get, so that they count as missing and are repaired, and clears
+// the marks of those that it could. It skips an entry that has been written elsewhere meanwhile.
 func (st *Store) noteDamage(series Series, job *readJob) {
 	for _, it := range job.items {
 		e := st.find(key{series, it.second, it.sum})
-		if e == nil || e.segment != it.segment || e.offset != it.offset {
+		if !it.tried || e == nil || e.segment != it.segment || e.offset != it.offset {
 			continue
 		}
-		e.storedSum = it.storedSum
-		if e.damaged || !it.damaged {
-			continue
+		if it.damaged && !e.damaged {
+			st.writes.damagedSegment = max(st.writes.damagedSegment, e.segment)
+			st.index(series).noteLoss()
 		}
-		e.damaged = true
-		st.writes.damagedSegment = max(st.writes.damagedSegment, e.segment)
-		st.index(series).noteLoss()
+		e.storedSum, e.damaged, e.unreadable = it.storedSum, it.damaged || e.unsynced, it.unreadable
 	}
 }

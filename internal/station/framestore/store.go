@@ -106,7 +106,7 @@ type Store struct {
 }
 
 // Open reads the store in a folder of its own. The view is the station's, of a bootstrapped cluster.
-// What cannot be read is left out, to be repaired.
+// What is damaged is left out, to be repaired. It fails if the disk cannot be read.
 func Open(kind Kind, folder disk.Folder, env node.Env, self city.StationID, v *view.View) (*Store, error) {
 	st := &Store{kind: kind, folder: folder, env: env, self: self, view: v, graces: oldGraces(v), shortPeers: map[string]bool{}}
 	st.writes.unwritten = map[key][]byte{}
@@ -120,7 +120,10 @@ func Open(kind Kind, folder disk.Folder, env node.Env, self city.StationID, v *v
 	for _, name := range names {
 		if number, ok := segmentNumber(name); ok {
 			st.writes.lastSegment = number
-			records := recoverSegment(kind, folder, number)
+			records, err := recoverSegment(kind, folder, number)
+			if disk.Failed(err) {
+				return nil, fmt.Errorf("reading the frames in %s: %w", name, err)
+			}
 			st.segments = append(st.segments, describe(number, records))
 			for _, r := range records {
 				st.insert(r)

@@ -35,6 +35,9 @@ const (
 // ErrDamaged means that the disk no longer has an entry that it had synced.
 var ErrDamaged = errors.New("the log is damaged")
 
+// ErrUnreadable means that the disk has failed to read an entry, and so may still have it.
+var ErrUnreadable = errors.New("the disk has failed")
+
 // An Entry is some bytes that belong to a second.
 type Entry struct {
 	Second reading.Second
@@ -286,13 +289,17 @@ func (l *Log) Read(id epoch.ID, first, last reading.Second) ([][][]byte, error) 
 				if errors.Is(err, fs.ErrNotExist) {
 					return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 				} else if err != nil {
-					return nil, err
+					return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
 				}
 				defer f.Close()
 				files[at.segment] = f
 			}
 			data := make([]byte, at.size)
-			if n, _ := files[at.segment].ReadAt(data, at.offset); n < len(data) || crc32.Checksum(data, castagnoli) != at.sum {
+			n, err := files[at.segment].ReadAt(data, at.offset)
+			if disk.Failed(err) {
+				return nil, fmt.Errorf("%w: %w: %w", ErrDamaged, ErrUnreadable, err)
+			}
+			if n < len(data) || crc32.Checksum(data, castagnoli) != at.sum {
 				return nil, fmt.Errorf("%w: %s at %d", ErrDamaged, at.segment.name, at.offset)
 			}
 			seconds[i] = append(seconds[i], data)
