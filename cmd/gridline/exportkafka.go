@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/gateway/export"
 	"github.com/gridline/gridline/internal/kafka"
+	"github.com/gridline/gridline/internal/load"
 )
 
 // toKafka is the export into a topic, which always goes on where that ends.
@@ -32,6 +33,12 @@ func (c *exportCommand) toKafka(ctx context.Context) error {
 	}
 	done := showWaiting("Reading where the topic ends")
 	latest, dueAfter, err := sink.Latest(ctx, queries, answeredWithin)
+	for said := false; kafka.IsDown(err) && load.SleepUntil(ctx, time.Now().Add(time.Second)); said = true {
+		if !said {
+			fmt.Fprintf(os.Stderr, "Waiting for Kafka: %v\n", err)
+		}
+		latest, dueAfter, err = sink.Latest(ctx, queries, answeredWithin)
+	}
 	done()
 	if err != nil {
 		return fmt.Errorf("--topic %s: %w", c.Topic, err)

@@ -32,6 +32,9 @@ func (b *broker) tryExport(t *testing.T) {
 	export := "export --topic " + topic + " --brokers " + b.open
 	mustRefuse(t, export+" --dir "+r.Dir(), "create it first")
 	b.createTopic(topic, 3)
+	early := r.Command("export --topic " + topic + " --brokers " + harness.FreeAddress(t))
+	r.Await("an export waits for a broker that is down", func() bool { return early.HasSaid("Waiting for Kafka") })
+	crash(early)
 	for _, count := range []int{100, 7, 150} { // which end inside windows
 		r.Command(fmt.Sprint(export, " --count ", count)).MustSucceed(t)
 	}

@@ -117,6 +117,12 @@ func (s *Sink) Write(ctx context.Context, answers []api.Answer) error {
 	return context.Cause(ctx)
 }
 
+// IsDown reports whether an error may only mean that the brokers are down or starting.
+func IsDown(err error) bool {
+	failure, ofNetwork := errors.AsType[*net.OpError](err)
+	return ofNetwork && failure.Op != "remote error" || kerr.IsRetriable(err) // TLS gives that name to a refusal.
+}
+
 // A Followed is what a Sink needs to know of a query to find its place.
 type Followed struct {
 	Created time.Time
