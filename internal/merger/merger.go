@@ -210,12 +210,14 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	m.deleted.apply(u.Deleted)
 	m.setAside()
-	raised := m.applyLate()
-	layoutsChanged := m.applyMasks(u.Groups.Put) || raised || len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
+	startsAfresh := m.applyMasks(u.Groups.Put) || len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
+	raised, networks := m.applyLate(!startsAfresh, sealed)
+	layoutsChanged := startsAfresh || raised
 	m.outbox.SetMaskChanges(now, m.allMaskChanges(), v)
 	m.tables.SetMaskChanges(m.allMaskChanges(), v)
 	if layoutsChanged {
 		m.applyLayouts()
+		m.resumeNetworks(networks)
 		m.fetcher.Need(m.neededGroups())
 		m.nextTick = now.Mono
 	} else if len(u.Plan.Put)+len(u.Plan.Drop)+len(u.Homes.Put) > 0 {
@@ -267,18 +269,25 @@ func (m *Merger) applyMasks(groups map[city.StationID]view.Group) (stopped bool)
 
 // applyLate starts the engines afresh if late_s has been raised, and reports whether it has stopped them.
 // They fill their windows again as after a restart, but the frames that are cached stay valid.
-func (m *Merger) applyLate() (stopped bool) {
+//
+// A network's windows take long to fill, and what they have counted stays right if the raise begins after the newest sealed second.
+// So if the same territories go on, it returns their networks, which are still running.
+func (m *Merger) applyLate(sameTerritories bool, sealed reading.Second) (stopped bool, networks []*network.Territory) {
 	times := m.view.City.Schedule
 	if slices.Equal(times.Later(), m.clock.Schedule.Later()) {
-		return false
+		return false, nil
 	}
+	inTime := times.LateOf(sealed) == m.clock.Schedule.LateOf(sealed)
 	m.clock.Schedule = times
 	m.source.EndAll()
 	for _, e := range m.engines {
+		if sameTerritories && inTime {
+			networks, e.networks = append(networks, e.networks), m.newNetworks(e)
+		}
 		m.retire(e)
 	}
 	m.engines = nil
-	return true
+	return true, networks
 }
 
 // applyLayouts runs an engine for each territory that names this merger, and stops all others.

@@ -38,6 +38,18 @@ func (m *Merger) newNetworks(e *engine) *network.Territory {
 	})
 }
 
+// resumeNetworks gives running networks to the new engines of their territories, in the place of those that have yet to start.
+func (m *Merger) resumeNetworks(networks []*network.Territory) {
+	for _, running := range networks {
+		e := m.engine(running.Place.Layout, running.Place.Territory)
+		if e == nil {
+			running.Stop()
+			continue
+		}
+		running.Config, e.networks = e.networks.Config, running
+	}
+}
+
 // advanceNetworks gives the network queries their turn, unless a second is being sealed. It returns when it must next be called.
 func (m *Merger) advanceNetworks(now node.Now, ticked bool) time.Duration {
 	wake, changed := time.Duration(math.MaxInt64), false

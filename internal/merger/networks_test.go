@@ -247,6 +247,31 @@ func TestALateReadingCountsForItsSegmentInEachWindowAndBinThatWaitsForIt(t *test
 	}
 }
 
+func TestARaiseOfLateLeavesANetworksWindowsFullUnlessItIsHeardOfTooLate(t *testing.T) {
+	t.Parallel()
+	for name, staleFor := range map[string]float64{"in time": 0, "too late": 20} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, a := newNetworkHarness(t, options{seed: 19, late: 3, bin: 10}, 0)
+			w.drawAges = func(reading.Second) []int { return []int{1, 3, 7, 12} }
+			r := a.addQuery(view.Spec{Window: 20, Refresh: 2})
+			w.run(25.5)
+			h := w.hosts["a"]
+			h.stale = true
+			w.raiseLate(12)
+			w.run(staleFor)
+			h.stale = false
+			h.call(h.applyUpdates)
+			if refills := h.load()[0].Backfilling > 0; refills != (staleFor > 0) {
+				t.Errorf("the query fills its window again: %v", refills)
+			}
+			w.run(70)
+			a.wantComplete(r, 2+int(3*staleFor), 90, 1500*time.Millisecond)
+			a.wantHistory(r, 60)
+		})
+	}
+}
+
 func TestAStationThatIsAwayCostsOnlyTheBinsOfItsOwnSegmentsAndOnlyUntilItReturns(t *testing.T) {
 	t.Parallel()
 	w, a := newNetworkHarness(t, options{seed: 8, bin: 10}, 4300)

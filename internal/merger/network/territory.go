@@ -120,6 +120,7 @@ func (t *Territory) Stop() {
 // Advance does what is due, given the newest second that is sealed, and reports whether more is due at once.
 // The caller leaves it out while other queries' answers are being made.
 func (t *Territory) Advance(now node.Now, newest reading.Second, redundant bool) (more bool) {
+	newest = max(newest, t.newest) // It may have come from an engine that was further on.
 	newSecond := newest != t.newest
 	t.newest = newest
 	if t.changed || !t.started || newSecond {
