@@ -110,3 +110,22 @@ func TestAnEditIsRefusedWhileTheMergersHaveNoRoomBesideTheMapsBeforeIt(t *testin
 		w.expect(nil, edit(3))
 	}
 }
+
+func TestANetworkForgetsNoMapWhileHistoryHoldsTheFramesOfItsBins(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.Run(5 * time.Second)
+	w.expect(nil, putTown("", "first", 10))
+	w.putOnTown("roads")
+	for edit := 1; edit < 64; edit++ {
+		w.expect(nil, putTown("", fmt.Sprint(edit), 10))
+	}
+	w.Run(time.Duration(w.view().City.Schedule.Retention()+60) * time.Second) // No merger reports a bin.
+	w.expect(control.ErrOverLimit, putTown("", "one more", 10))
+
+	present := w.Second()
+	for _, merger := range []string{"merger-0", "merger-1"} {
+		w.hosts[merger].role.written = wire.Written{Recorded: present, OthersRecorded: present, Counted: w.query("roads").Key}
+	}
+	w.Run(time.Minute)
+	w.expect(nil, putTown("", "one more", 10))
+}

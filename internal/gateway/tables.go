@@ -55,6 +55,7 @@ type loadedMap struct {
 	loading bool
 	retryAt time.Duration
 	failure error
+	usedBy  []uint64 // the keys of the queries that needed it last
 }
 
 func (g *Gateway) subscribeTables(s *source) {
@@ -249,7 +250,7 @@ func (g *Gateway) needMap(now node.Now, version string) *Map {
 			loaded = NewMap(read)
 		}
 	}, func(now node.Now) {
-		*m = loadedMap{Map: loaded, retryAt: now.Mono + mapRetry, failure: failure}
+		m.Map, m.loading, m.retryAt, m.failure = loaded, false, now.Mono+mapRetry, failure
 		for _, r := range g.networkRings {
 			for _, end := range slices.Sorted(maps.Keys(r.tables.byEnd)) {
 				if r.keeps(end) {
@@ -264,7 +265,7 @@ func (g *Gateway) needMap(now node.Now, version string) *Map {
 
 // tendMaps loads the maps that the rings' windows are on or will be, and frees the others.
 func (g *Gateway) tendMaps(now node.Now) {
-	needed := map[string]bool{}
+	needed := map[string][]uint64{}
 	for _, r := range g.networkRings {
 		g.dropOldTables(r)
 		var versions []string
@@ -278,15 +279,24 @@ func (g *Gateway) tendMaps(now node.Now) {
 		slices.Sort(versions)
 		r.tables.awaitsMap = false
 		for _, version := range slices.Compact(versions) {
-			needed[version] = true
+			needed[version] = append(needed[version], r.key)
 			if g.needMap(now, version) == nil && g.maps[version].loading && g.maps[version].failure == nil {
 				r.tables.awaitsMap = true
 			}
 		}
 	}
-	// A subscriber may have yet to read the last gap of a deleted query, which names its segments.
-	if g.unread == 0 {
-		maps.DeleteFunc(g.maps, func(version string, m *loadedMap) bool { return !needed[version] && !m.loading })
+	isDeleted := func(key uint64) bool {
+		return !slices.ContainsFunc(g.networkRings, func(r *windowRing) bool { return r.key == key })
+	}
+	for version, m := range g.maps {
+		switch {
+		case needed[version] != nil:
+			m.usedBy = needed[version]
+		case m.loading:
+		case g.unread > 0 && slices.ContainsFunc(m.usedBy, isDeleted): // A subscriber may have yet to read its last gap, which names its segments.
+		default:
+			delete(g.maps, version)
+		}
 	}
 }
 

@@ -1,9 +1,12 @@
 package merger
 
 import (
+	"cmp"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -86,4 +89,46 @@ func TestBinsThatACutOffMergerWroteWithTheOldMapAreMadeAgain(t *testing.T) {
 	w.hosts["a"].call(w.hosts["a"].applyUpdates)
 	w.run(40)
 	a.wantHistory(r, 50)
+}
+
+func TestAHundredEditsUnderFaultsCostNoRowAndNoBin(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(cmp.Or(*seeds, long.Choose(1, 6))) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w, a := newNetworkHarness(t, options{seed: seed, bin: 10, late: []int{60, 8, 0}[seed%3]}, 0)
+			w.hadStaleViews = true
+			w.start("b")
+			w.putLayout(2, []string{"a", "b"})
+			w.dropLayout(1)
+			queries := []*record{a.addQuery(view.Spec{Window: 12, Refresh: 3}), a.randomQuery()}
+			for edit := range 100 {
+				w.run(w.upTo(1500 * time.Millisecond).Seconds())
+				a.put(lattice(0.0001*float64(w.rand.IntN(5))), 0)
+				name := oneOf(w, "a", "b")
+				switch h := w.hosts[name]; {
+				case edit%5 != 0:
+				case w.rand.IntN(3) == 0:
+					w.start(name)
+				case w.rand.IntN(2) == 0 && !h.paused:
+					h.pause(w.upTo(8 * time.Second))
+				default:
+					h.stale = !h.stale
+					h.call(h.applyUpdates)
+				}
+			}
+			for _, name := range []string{"a", "b"} {
+				w.hosts[name].stale = false
+				w.hosts[name].call(w.hosts[name].applyUpdates)
+			}
+			w.run(100)
+			for _, r := range queries {
+				end := int(w.second()-origin-r.Delay) - 2
+				a.wantComplete(r, end-10, end, 1500*time.Millisecond)
+				if r.KeepsHistory() {
+					a.wantHistory(r, int(w.second()-origin)-30)
+				}
+			}
+		})
+	}
 }

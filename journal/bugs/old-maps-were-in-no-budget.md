@@ -12,6 +12,9 @@ Fixed in 0.11.0. A few edits of a map suspended its query for minutes, and some 
 A series keeps only the readings of its own windows and bins, and matches no later ones. The first query that needs a map is charged for it before it is loaded.
 Mergers report what each query on a network takes, and the coordinators add every map and every overlapping window to that.
 
+The same mistake was in three more places, found by reading. A gateway freed no map while any subscriber had not read a deleted query. Mending from the archive loaded all maps of its span at once, and now loads those of one bin.
+And a network forgot its 65th-last version by the retention, although history might still hold that time's frames for bins that it lacked.
+
 | option | |
 |---|---|
 | Judge a put by the mergers' last report alone | Lags by a heartbeat, and by a whole window for the readings. Edits in quick succession all pass. |
@@ -22,3 +25,4 @@ Mergers report what each query on a network takes, and the coordinators add ever
 **Cost.** An edit that does not fit beside the maps before it is refused with 429, until those have had their late readings. Heartbeats have up to 64 more entries.
 
 **Tests.** `TestAReplacedMapKeepsOnlyTheLateReadingsOfItsOwnBins`, `TestAQueryIsChargedForEveryMapThatItNeeds` and `TestAMapThatIsPutBackCountsEveryReadingAgain` in internal/merger, and `TestAnEditIsRefusedWhileTheMergersHaveNoRoomBesideTheMapsBeforeIt` in internal/coordinator.
+For the three others: `TestAGatewayFreesAReplacedMapThoughASubscriberHasNotReadADeletedQuery`, `TestAFillerHoldsOnlyTheMapsOfTheBinThatItIsMaking` and `TestANetworkForgetsNoMapWhileHistoryHoldsTheFramesOfItsBins`. `TestAHundredEditsUnderFaultsCostNoRowAndNoBin` draws edits, restarts and cuts.

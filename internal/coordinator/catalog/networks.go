@@ -60,7 +60,7 @@ func (c *Catalog) PutNetwork(now node.Now, b *state.Batch, put *control.NetworkP
 	if !timeKnown {
 		return nil, false, control.ErrUnavailable.WithDetail("no station has confirmed the time yet, and a network's version is dated by it")
 	}
-	v, users := put.Version, queriesOn(b, put.Name)
+	v := put.Version
 	v.CreatedMS = millis
 	for _, q := range b.Queries.OnNetworks() { // No query that exists may seem to be newer than this version.
 		v.CreatedMS = max(v.CreatedMS, q.FirstCreated()+1)
@@ -73,8 +73,9 @@ func (c *Catalog) PutNetwork(now node.Now, b *state.Batch, put *control.NetworkP
 		v.Since = max(v.Since, n.Newest().Since)
 	}
 	if len(n.Versions) == maxVersions {
-		if len(users) > 0 && n.Versions[1].Since >= c.City.Schedule.Retained(reading.SecondOf(millis)) {
-			return nil, false, control.ErrOverLimit.WithDetail("network %q has had %d versions within the cluster's retention; try again later", n.Name, maxVersions)
+		isUsed := slices.ContainsFunc(b.Queries.OnNetworks(), func(q *view.Query) bool { return q.Network == n.Name }) // A deleted one may lack bins.
+		if isUsed && n.Versions[1].Since >= c.View.KeptFrom(c.City.Schedule.Retained(reading.SecondOf(millis))) {
+			return nil, false, control.ErrOverLimit.WithDetail("network %q has had %d versions in the time whose readings the stations still keep; try again later", n.Name, maxVersions)
 		}
 		n.Versions = n.Versions[1:]
 	}

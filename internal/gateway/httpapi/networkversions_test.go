@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/keyed"
 	"github.com/gridline/gridline/internal/roads/tally"
@@ -178,4 +179,23 @@ func TestTheHistoryOfAClosedStreetIsFoundByTheMapOfItsBins(t *testing.T) {
 	if len(got.Answers) != 1 || got.Answers[0].Count != 1 || got.Answers[0].NetworkVersion != first.Version {
 		t.Errorf("got %+v", got.Answers)
 	}
+}
+
+func TestAGatewayFreesAReplacedMapThoughASubscriberHasNotReadADeletedQuery(t *testing.T) {
+	r := newHarness(t, 1)
+	first, h := r.addNetwork(2), r.gateways[0]
+	r.add("harbor")
+	r.catchUp()
+	h.Do(func(now node.Now) {
+		r.must(errorOf(h.Subscribe(now, gateway.Subscription{Queries: []string{"harbor"}, Wake: func() {}})))
+	})
+	r.send(r.ok("harbor", 1, 500))
+	r.must(r.client(0).DeleteQuery(t.Context(), "harbor"))
+	second := r.editTown(gridTown(3))
+	r.setVersions(view.NetworkVersion{Version: second.Version, Segments: second.Segments})
+	h.Do(func(node.Now) {
+		if h.Map(first.Version) != nil {
+			t.Error("it still has the map that no window is on")
+		}
+	})
 }

@@ -94,15 +94,27 @@ func (f *SegmentFiller) fill(ctx context.Context, s *Source, kept *history.Histo
 		return from, fmt.Errorf("query %q is on the network %q, which the cluster does not have", q.ID, q.Network)
 	}
 	to = min(to, past.HourOf(from)+past.Hour, from+length*reading.Second(max(1, segmentsAtOnce/max(1, network.Newest().Segments))))
-	counts := map[string]*segmentCounts{}
+	// Only the maps of one bin of arrival are loaded at a time, however often the network was edited.
+	counts, spans := map[string]*segmentCounts{}, history.VersionsIn(c, network, q, from)
+	isNeeded := func(version string) bool {
+		return slices.ContainsFunc(spans, func(span history.VersionSpan) bool { return span.Version == version })
+	}
 	for arrival := from; arrival < to; arrival += length {
-		for _, span := range history.VersionsIn(c, network, q, arrival) {
-			if counts[span.Version] != nil {
-				continue
-			}
-			if counts[span.Version], err = f.count(ctx, s, q, span.Version, from, to); err != nil {
-				return from, err
-			}
+		if !isNeeded(network.At(q, arrival).Version) {
+			to = arrival
+		}
+	}
+	for version := range f.regions {
+		if !isNeeded(version) {
+			delete(f.regions, version)
+		}
+	}
+	for _, span := range spans {
+		if counts[span.Version] != nil {
+			continue
+		}
+		if counts[span.Version], err = f.count(ctx, s, q, span.Version, from, to); err != nil {
+			return from, err
 		}
 	}
 	for ; from < to; from += length {

@@ -164,3 +164,28 @@ func TestASegmentOutsideTheCityHasAnEmptyAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestAFillerHoldsOnlyTheMapsOfTheBinThatItIsMaking(t *testing.T) {
+	w, q := newNetworkWorld(t), networkQuery()
+	network := w.Networks["roads"]
+	for edit := range reading.Second(5) {
+		m, _, err := roads.NewMap(w.Streets(), roads.Options{AccuracyM: w.Options().AccuracyM, Credit: fmt.Sprint(edit)})
+		w.must(err)
+		w.must(networkfiles.Write(t.Context(), w.files, m))
+		since := monday + (3+edit)*bin
+		network.Versions = append(network.Versions, view.NetworkVersion{Version: m.Version(), Segments: m.Segments(), CreatedMS: q.Created + 1, Since: since})
+	}
+	w.Networks["roads"] = network
+	var filler SegmentFiller
+	for from := monday + bin; from < monday+10*bin; {
+		var err error
+		from, err = filler.fill(t.Context(), w.Source, w.kept(), q, view.NoHold, from, monday+10*bin)
+		w.must(err)
+		if len(filler.regions) > 1 {
+			t.Fatalf("it holds %d maps", len(filler.regions))
+		}
+	}
+	if lacking := w.checkSegments(q, bin, 10*bin); len(lacking) > 0 {
+		t.Errorf("segments lack %v", lacking)
+	}
+}

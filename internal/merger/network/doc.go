@@ -2,7 +2,7 @@
 //
 // Readings pass through these parts, beside those of the other queries and after them:
 //
-//   - Maps loads and indexes each version of a network in the background.
+//   - Maps loads and indexes a version of a network in the background, once a query has been charged for it (versions.go).
 //   - The intake (intake.go) has package source make a block of each shard's new seconds, and of the past ones that a query lacks.
 //     Each second of each cell is either counted for a query, or in exactly one of its reads. So what is missing from a window is what its reads hold.
 //   - Package tally matches a block once for all the queries, and gives each a lot: readings of one step, four bytes each.
