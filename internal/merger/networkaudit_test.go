@@ -327,7 +327,15 @@ func (a *tableAudit) checkObserved(r *record, m *checkedMap, segment roads.Segme
 		for _, cell := range cells {
 			near.weights[cell], near.homes[a.w.view.City.Shard(cell)] = 1, true
 		}
-		observed, refused, silent = a.w.observed(near, start, end, cutoffMS, uint64(count))
+		_, refused, silent = a.w.observed(near, start, end, cutoffMS, uint64(count))
+		for _, worst := range cells { // All of the segment's traffic may be in any one.
+			for _, cell := range cells {
+				near.weights[cell] = 0
+			}
+			near.weights[worst] = 1
+			inWorst, _, _ := a.w.observed(near, start, end, cutoffMS, uint64(count))
+			observed = min(observed, inWorst)
+		}
 	}
 	if math.Abs(row.Observed-observed) > 2e-6 || row.Refused != refused || row.SilentStations != silent {
 		fail("%v was observed, with %d readings refused and %d stations silent", observed, refused, silent)

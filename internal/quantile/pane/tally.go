@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/past"
@@ -262,18 +261,10 @@ func sumOfFact(f *past.Fact, home city.StationID, q *Query, seconds, share float
 		} else {
 			sum.MissingDelayed = f.Part * seconds * share
 		}
-	case past.Unobserved:
-		sum.Facts.Unobserved = f.Part * seconds * share
-	case past.Headless, past.Unclassed:
-		if f.Kind == past.Headless && q.needs&noHeading != 0 || f.Kind == past.Unclassed && q.needs&noClass != 0 {
-			sum.Facts.Unobserved = f.Part * seconds * share
-		}
-	case past.Silent:
-		sum.Facts.Silent, sum.SilentTime = []city.StationID{home}, seconds*share
-	case past.FeederSilent:
-		sum.Facts.Silent, sum.SilentTime = []city.StationID{f.Group}, seconds*share
-	case past.Refused:
-		sum.Facts.Count(frame.Refusal{Class: f.Class, Readings: f.Readings, Saved: f.Saved}, q.Filter.Classes, uint64(seconds))
+	default:
+		sum.Facts = f.Observation(home, q.Filter.Classes, q.needs&noHeading != 0, q.needs&noClass != 0, uint64(seconds))
+		sum.Facts.Unobserved *= share
+		sum.SilentTime = float64(len(sum.Facts.Silent)) * seconds * share
 	}
 	return sum
 }

@@ -42,7 +42,7 @@ func (f *CellFacts) add(other *CellFacts) {
 
 // factsOf returns what one second of a note means for a query, if anything.
 func factsOf(f *past.Fact, shard city.ShardID, filter *reading.Filter) (facts CellFacts, relevant bool) {
-	facts.Facts = f.Observation(shard, filter.Classes, false, filter.NeedsClass())
+	facts.Facts = f.Observation(shard, filter.Classes, false, filter.NeedsClass(), 1)
 	return facts, facts.Unobserved > 0 || facts.Refusals != observation.Refusals{} || len(facts.Silent) > 0
 }
 
@@ -98,8 +98,8 @@ func (c *Conditions) AddLots(in *city.City, lots []*Lot) (unmatched uint64) {
 	return unmatched
 }
 
-// FactsOf returns a segment's facts, from those of the cells within its reach and from c.Everywhere. The cells' unobserved and missing
-// seconds are averaged, so they can be compared with the window's length. Their other facts are summed.
+// FactsOf returns a segment's facts, from those of the cells within its reach and from c.Everywhere. All of its traffic may be in any one
+// of those cells, so it has the unobserved and missing seconds of the worst. Their other facts are summed.
 func (a *Atlas) FactsOf(c *Conditions, s roads.Segment) (sum CellFacts) {
 	if c.Normal() {
 		return sum
@@ -111,17 +111,20 @@ func (a *Atlas) FactsOf(c *Conditions, s roads.Segment) (sum CellFacts) {
 	if len(cells) == 0 {
 		return sum
 	}
+	var unobserved, missing float64
 	normal := true
 	for i := 0; c.places != nil && i < len(cells); i++ {
 		if place := c.places[cells[i]]; place > 0 {
-			sum.add(&c.cells[place-1])
+			facts := &c.cells[place-1]
+			sum.add(facts)
+			unobserved, missing = max(unobserved, facts.Unobserved), max(missing, facts.Missing)
 			normal = false
 		}
 	}
 	if normal {
 		return c.Everywhere
 	}
-	sum.Unobserved, sum.Missing = sum.Unobserved/float64(len(cells)), sum.Missing/float64(len(cells))
+	sum.Unobserved, sum.Missing = unobserved, missing
 	sum.add(&c.Everywhere)
 	return sum
 }
