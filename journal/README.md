@@ -152,6 +152,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Runs of the plan](runs-of-the-plan.md) | The measurements of fractions and of narrow links. |
 | [Groups](groups.md) | A shard moves by two hand-overs and a log entry. Wide uplinks get a few hubs, and a data centre a group for each station. |
 | [Doubt](doubt.md) | Each kind of lack has its own figure, one function turns them into reasons, and answers carry those. |
+| [The lag of an outage](lag-of-an-outage.md) | A writer logs a second ahead how late its readings are, so that the frame in which an outage begins marks the seconds before it. |
 | [What was observed](observed.md) | Frames say what their leader measured: outages, shed and refused readings, and a silent home. Nothing is estimated. |
 | [Overload](overload.md) | Stations move no load without the coordinator. The admission control described there has been replaced. |
 | [Sending to the writer](routing.md) | The Go sender has a route for each writer. It saves bytes more than cores. A backlog was slow because pings waited for a round. |

@@ -34,7 +34,7 @@ var nextRelease = []struct{ file, old, new string }{
 	{"internal/coordinator/state/rows.go", "row.Value = append(row.Value, encoded...)", "if version.Raised.Load() && key != headKey { row.Value = append(row.Value, 255) }; $0"},
 	{"internal/coordinator/state/rows.go", "int64(r), row.Value[n:], nil", "int64(r), bytes.TrimPrefix(row.Value[n:], []byte{255}), nil"},
 
-	{"internal/model/epoch/epoch.go", "func VersionIn(version.Cluster) Version {", "func VersionIn(v version.Cluster) Version { if v > version.Second { return Sparse + 1 };"},
+	{"internal/model/epoch/epoch.go", "func VersionIn(v version.Cluster) Version {", "$0 if v > version.Second { return Lagged + 1 }"},
 
 	{"internal/platform/node/witness.go", `"time"`, `"time"; "github.com/gridline/gridline/internal/model/version"`},
 	{"internal/platform/node/witness.go", "disk.ReadFile(folder, WitnessFile)", `$0; stored = bytes.TrimPrefix(stored, []byte("next "))`},

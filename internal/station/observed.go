@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/observed"
 )
 
@@ -27,7 +29,8 @@ type observing struct {
 	tracker *observed.Tracker
 	notes   []heldNote
 
-	recallAt time.Duration // when to look for feeders in the group's last frames again, or 0
+	recallAt time.Duration  // when to look for feeders in the group's last frames again, or 0
+	lagNoted reading.Second // the newest second that has the note of the group's lag, or needs none
 }
 
 // A heldNote has been taken from the tracker, and is not yet logged in the seconds that it is about. It is carried once it has
@@ -45,6 +48,11 @@ func (w *writer) startObserving(now node.Now) {
 	})
 	w.recallFeeders()
 	w.recallAt = now.Mono + recallAgainAfter
+	w.lagNoted = w.seat.Closed() + 1
+	wasFenced := func(e epoch.Epoch) bool { return e.Number == w.seat.id.Number-1 && e.Fenced }
+	if w.term == 0 && !slices.ContainsFunc(w.group.row().Epochs, wasFenced) { // The writer that has handed over could not log in this epoch.
+		w.lagNoted--
+	}
 	if replaced, _ := w.seat.Replaced(); w.seat.HasSwitched() {
 		e := w.seat.Epoch()
 		w.tracker.NoteReplaced(now, replaced, e.Members[e.Seat(replaced)].Run)
@@ -201,6 +209,10 @@ func (w *writer) observe(now node.Now, through reading.Second) bool {
 	if w.term > 0 { // Having no seal yet shows no outage, if another writer has begun the epoch.
 		progress.First--
 	}
+	if w.seat.Epoch().Version >= epoch.Lagged {
+		progress.MaxLag = sealed + 1 - w.station.view.City.Schedule.OldestTaken(sealed+1)
+		progress.Lag = min(w.group.lag.At(sealed+1), progress.MaxLag)
+	}
 	w.tracker.NoteClosing(now, w.station.schedule.Clock(now), progress)
 	w.tracker.Offer(progress, through, func(n observed.Note) bool {
 		w.notes = append(w.notes, heldNote{Note: n})
@@ -209,8 +221,11 @@ func (w *writer) observe(now node.Now, through reading.Second) bool {
 	withinMark := func(n heldNote) bool { return n.From <= w.seat.Mark() }
 	for i := slices.IndexFunc(w.notes, withinMark); i >= 0; i = slices.IndexFunc(w.notes, withinMark) {
 		n := &w.notes[i]
-		if second := w.second(n.From); second != nil && n.From > sealed && !second.Note(n.Note, w.appendForSeal) {
-			return false
+		if second := w.second(n.From); second != nil && n.From > sealed {
+			if !second.Note(n.Note, w.appendForSeal) {
+				return false
+			}
+			n.Lag = 0 // The further seconds' late readings are of seconds that are marked now.
 		}
 		n.From++
 		if n.From > n.Through {
@@ -223,7 +238,25 @@ func (w *writer) observe(now node.Now, through reading.Second) bool {
 		}
 	}
 	for at := sealed + 1; at <= min(through, w.seat.Mark()); at++ {
-		if second := w.second(at); second != nil && !second.Attend(w.appendForSeal) {
+		if second := w.second(at); second != nil && !(w.noteLag(second, progress.Lag) && second.Attend(w.appendForSeal)) {
+			return false
+		}
+	}
+	return true
+}
+
+// noteLag is called before a second is attended. It logs the group's lag in the next second, which is then the first that an outage
+// can leave unobserved. It reports false if the log has no room.
+func (w *writer) noteLag(attending *ledger.Second, lag reading.Second) bool {
+	for ; w.lagNoted <= attending.At; w.lagNoted++ {
+		second, n := w.second(w.lagNoted+1), observed.Note{Lag: lag}
+		if lag == 0 || second != attending && attending.HadNoWriter() { // An outage has marked the earlier seconds already.
+			continue
+		}
+		if w.lagNoted == w.seat.Mark() && w.seat.End() == 0 { // The group has stopped at its mark, and no later second may get a frame.
+			second, n.Unobserved = attending, true
+		}
+		if second != nil && !second.Note(n, w.appendForSeal) {
 			return false
 		}
 	}

@@ -11,7 +11,8 @@
 //   - Verify counts the saved readings in the window and area of each answer that count from its cut-off or sooner, and checks its
 //     count, its rank errors, its bands, its mean, its shares, and its counts of the readings that its filter cannot judge.
 //
-// A Record does all three for a run that is small enough to be written down reading by reading.
+// A Record does all three for a run that is small enough to be written down reading by reading. For an even feed it can also check
+// what an answer says that it has not observed.
 package audit
 
 import (
@@ -34,6 +35,7 @@ const (
 	WrongBand     Kind = "band"          // the exact percentile is outside the band
 	WrongMean     Kind = "mean"          // the mean is not the exact one to the nearest 0.001
 	WrongShare    Kind = "share"         // the exact share above a speed is outside its band, the band is too wide, or the share that stands is wrong
+	Unmarked      Kind = "unmarked"      // an answer lacks readings that were offered in time, and its observed and its doubt do not show that
 )
 
 // A Violation is one breach of a promise.

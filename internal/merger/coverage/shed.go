@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/observation"
@@ -19,9 +20,10 @@ import (
 // shedDelayed is what one frame says was shed of the delayed readings in some cells of one shard.
 type shedDelayed struct {
 	cells   []grid.Cell       // in order
-	ages    []frame.AgedShare // of which a share of the whole group was shed
-	refused [][]agedRefusal   // for each of the cells; nil if there are none
-	inAll   []agedTotal       // the same, summed over the cells
+	ages    []frame.AgedShare // of which a share of the whole group was shed, or may be with the silent feeders
+	silent  []city.StationID
+	refused [][]agedRefusal // for each of the cells; nil if there are none
+	inAll   []agedTotal     // the same, summed over the cells
 }
 
 type agedRefusal struct {
@@ -38,11 +40,11 @@ type agedTotal struct {
 func (c *Coverage) noteShed(f *frame.Frame, cells []grid.Cell) {
 	slices.Sort(cells)
 	byShard := map[int]*shedDelayed{}
-	ages := slices.DeleteFunc(slices.Clone(f.ShedDelayed), func(a frame.AgedShare) bool { return a.Share == 0 })
+	ages := slices.DeleteFunc(slices.Clone(f.ShedDelayed), func(a frame.AgedShare) bool { return a.Share == 0 && !a.Silent })
 	for _, cell := range cells {
 		home, _ := c.territory.homeOf(cell)
 		if byShard[home] == nil {
-			byShard[home] = &shedDelayed{ages: ages}
+			byShard[home] = &shedDelayed{ages: ages, silent: f.SilentIn(c.territory.homes[home])}
 		}
 		byShard[home].cells = append(byShard[home].cells, cell)
 	}
@@ -102,6 +104,24 @@ func (l *shedList) add(age uint16, unobserved float64, refusals observation.Refu
 	sum.Refusals.Add(refusals)
 }
 
+// addRun adds a share that holds for all younger ages too, in a weight of cells, to the runs of one second of arrival.
+func addRun(runs []observation.Shed, arrival reading.Second, a frame.AgedShare, weight float64, silent []city.StationID) []observation.Shed {
+	if !a.Silent {
+		silent = nil
+	}
+	if a.Share == 0 && len(silent) == 0 {
+		return runs
+	}
+	first := arrival - reading.Second(a.Age)
+	i := slices.IndexFunc(runs, func(s observation.Shed) bool { return s.Second == first })
+	if i < 0 {
+		i, runs = len(runs), append(runs, observation.Shed{Second: first, Run: &observation.Run{End: arrival}})
+	}
+	runs[i].Unobserved += weight * a.Share.Fraction()
+	runs[i].Run.Silent = city.Union(runs[i].Run.Silent, silent)
+	return runs
+}
+
 // AppendShed appends what was shed of the delayed readings in an area's footprint, for some classes.
 func (c *Coverage) AppendShed(list []observation.Shed, f Footprint, classes reading.Classes) []observation.Shed {
 	if c.unobserved == nil {
@@ -109,6 +129,7 @@ func (c *Coverage) AppendShed(list []observation.Shed, f Footprint, classes read
 	}
 	l, first := shedLists.Get().(*shedList), len(list)
 	l.second, l.list = c.second, list
+	var runs []observation.Shed
 	for _, part := range f.parts {
 		all := len(c.territory.cells[part.home])
 		for _, shed := range c.unobserved[part.home].shed {
@@ -117,7 +138,11 @@ func (c *Coverage) AppendShed(list []observation.Shed, f Footprint, classes read
 				weight = shed.weightIn(f)
 			}
 			for _, aged := range shed.ages {
-				l.add(aged.Age, weight*aged.Share.Fraction(), observation.Refusals{})
+				if aged.Younger {
+					runs = addRun(runs, c.second, aged, weight, shed.silent)
+				} else {
+					l.add(aged.Age, weight*aged.Share.Fraction(), observation.Refusals{})
+				}
 			}
 			if len(part.cells) == all {
 				l.addTotals(shed.inAll, classes)
@@ -131,7 +156,7 @@ func (c *Coverage) AppendShed(list []observation.Shed, f Footprint, classes read
 		l.places[c.second-shed.Second] = 0
 	}
 	shedLists.Put(l)
-	return list
+	return append(list, runs...)
 }
 
 func (s *shedDelayed) weightIn(f Footprint) (weight float64) {

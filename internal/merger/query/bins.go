@@ -144,8 +144,10 @@ func (q *State) binArrived() {
 			}
 		}
 		for _, shed := range a.Shed {
-			if partOf(shed.Second) {
-				part.shed.Add(shed.Facts())
+			for start := floorTo(shed.Second, b.length); start < shed.End(); start += b.length {
+				if partOf(start) {
+					part.shed.Add(shed.FactsIn(start, start+b.length))
+				}
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/observation"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
@@ -113,6 +114,11 @@ func (q *State) CheckArrived(all []Arrived) error {
 		}
 		if slices.ContainsFunc(a.Shed, func(s observation.Shed) bool { return !(s.Unobserved >= 0 && s.Unobserved < math.MaxFloat32) }) {
 			return errors.New("the unobserved area is out of range")
+		}
+		if slices.ContainsFunc(a.Shed, func(s observation.Shed) bool {
+			return s.Run != nil && (s.Second < 0 || s.End() <= s.Second || s.End()-s.Second > schedule.MaxDelay || !slices.IsSorted(s.Run.Silent))
+		}) {
+			return errors.New("a run of unobserved seconds is malformed")
 		}
 	}
 	return nil

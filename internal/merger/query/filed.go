@@ -50,6 +50,8 @@ type delayed struct {
 	aheadLags bool           // it has readings that the query does not wait for
 	unsettled reading.Second // unless 0, settling has been put off for the seconds of arrival from this one on
 	shedTo    reading.Second // no second from this one on has had delayed readings shed
+
+	runs []observation.Shed // that are of many seconds, and so are filed under none
 }
 
 func (d *delayed) findArrived(s reading.Second) int {
@@ -100,7 +102,7 @@ func (d *delayed) size() int {
 	if d == nil {
 		return 0
 	}
-	return d.bytes + cap(d.arrived)*int(unsafe.Sizeof(Arrived{})) + cap(d.filed)*int(unsafe.Sizeof(filedSecond{}))
+	return d.bytes + cap(d.arrived)*int(unsafe.Sizeof(Arrived{})) + cap(d.filed)*int(unsafe.Sizeof(filedSecond{})) + cap(d.runs)*int(unsafe.Sizeof(observation.Shed{}))
 }
 
 // windowed returns the oldest step of which a window can count readings that arrive in a second.
@@ -172,6 +174,9 @@ func (d *delayed) dropArrived(from, to reading.Second) {
 
 // dropFiled forgets the steps that are held no longer once a window begins with a second.
 func (d *delayed) dropFiled(start, step reading.Second) {
+	if d != nil && len(d.runs) > 0 {
+		d.runs = slices.DeleteFunc(d.runs, func(run observation.Shed) bool { return run.End() <= start })
+	}
 	for ; d != nil && len(d.filed) > 0 && d.filed[0].second < start-d.heldBefore(); d.filed = d.filed[1:] {
 		d.wholeFrom = max(d.wholeFrom, d.filed[0].second+d.oldestAge+step)
 		d.bytes -= d.filed[0].size()
@@ -245,13 +250,15 @@ func (q *State) file(p *Part, a Arrived) (lags bool) {
 	for _, shed := range a.Shed {
 		own := floorTo(shed.Second, q.step)
 		d.wholeFrom = max(d.wholeFrom, arrival+q.step)
-		if own >= q.Start() {
+		if shed.Run != nil && shed.End() > q.Start() {
+			d.runs, d.shedTo = append(d.runs, shed), max(d.shedTo, shed.End())
+		} else if own >= q.Start() {
 			at = d.place(own, at)
 			f := &d.filed[at]
 			if f.shed == nil {
 				f.shed = new(observation.Facts)
 			}
-			f.shed.Add(shed.Facts())
+			f.shed.Add(shed.FactsIn(own, own+q.step))
 			d.shedTo = max(d.shedTo, own+1)
 		}
 	}

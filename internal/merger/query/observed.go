@@ -108,6 +108,9 @@ func (q *State) windowFacts() observation.Facts {
 				sum.Add(*f.shed)
 			}
 		}
+		for _, run := range p.delayed.runs {
+			sum.Add(run.FactsIn(q.Start(), q.end))
+		}
 	}
 	return q.ofWholeArea(sum)
 }

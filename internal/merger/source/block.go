@@ -145,13 +145,16 @@ func (n *need) describe(notes *past.Notebook) {
 
 // describeHome notes what the home's frame says about all cells.
 func (n *need) describeHome(note func(past.Fact)) {
-	for _, id := range n.home.SilentIn(n.job.Home) {
-		if id == n.job.Home {
-			note(past.Fact{Kind: past.Silent, Cell: past.AllCells})
-		} else {
-			note(past.Fact{Kind: past.FeederSilent, Cell: past.AllCells, Group: id})
+	noteSilent := func(f past.Fact) {
+		for _, id := range n.home.SilentIn(n.job.Home) {
+			f.Kind, f.Group = past.FeederSilent, id
+			if id == n.job.Home {
+				f.Kind, f.Group = past.Silent, 0
+			}
+			note(f)
 		}
 	}
+	noteSilent(past.Fact{Cell: past.AllCells})
 	if n.home.Group != n.job.Home {
 		saved := past.Fact{Kind: past.Lent, Cell: past.AllCells, Part: 1, Group: n.home.Group}
 		note(saved)
@@ -159,8 +162,16 @@ func (n *need) describeHome(note func(past.Fact)) {
 	}
 	for _, shed := range n.home.ShedDelayed {
 		age := reading.Second(shed.Age)
+		ofAges := past.Fact{Cell: past.AllCells, Age: age}
+		if shed.Younger {
+			ofAges.Age, ofAges.MaxAge = 1, age
+		}
+		if shed.Silent {
+			noteSilent(ofAges)
+		}
 		if shed.Share > 0 {
-			note(past.Fact{Kind: past.Unobserved, Cell: past.AllCells, Age: age, Part: shed.Share.Fraction()})
+			ofAges.Kind, ofAges.Part = past.Unobserved, shed.Share.Fraction()
+			note(ofAges)
 		}
 		for _, r := range shed.Refused {
 			if int(r.Cell) < n.job.city.Grid.Cells() && n.job.city.Shard(r.Cell) == n.job.Home {

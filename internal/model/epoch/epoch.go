@@ -83,11 +83,20 @@ func (p Process) Succeeds(earlier Process, fate machine.Fate) (ended, disk bool)
 // A Version says how the frames of an epoch are made. It is 0 in an epoch that 0.9.0 or an earlier release began.
 type Version uint8
 
-// Sparse is the Version whose frames leave out the shares of empty cells, and whose readings have cohorts.
-const Sparse Version = 1
+const (
+	// Sparse is the Version whose frames leave out the shares of empty cells, and whose readings have cohorts.
+	Sparse Version = 1
+	// Lagged is the Version whose frames say which earlier seconds an outage or a silence may have cost their late readings.
+	Lagged Version = 2
+)
 
 // VersionIn returns the Version of the epochs which begin in a cluster version. When it rises, every group hands over to a new epoch.
-func VersionIn(version.Cluster) Version { return Sparse }
+func VersionIn(v version.Cluster) Version {
+	if v >= version.Second {
+		return Lagged
+	}
+	return Sparse
+}
 
 // Ceilings bound an epoch's mark. The mark never passes Long, and passes Short only as far as every member has synced a note.
 type Ceilings struct {

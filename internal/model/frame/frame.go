@@ -52,7 +52,8 @@ type Observation struct {
 	HomeSilent bool
 	Feeders    Feeders
 	Refused    []Refusal // in order of cell and class
-	// ShedDelayed is what the delayed readings that were shed in this second add to Shed of their own seconds. It is in order of age.
+	// ShedDelayed is what the delayed readings that were shed in this second add to Shed of their own seconds, in order of age.
+	// It ends with the shares that say what an outage or a silence may have kept from coming, which are for all Younger ages too.
 	ShedDelayed []AgedShare
 }
 

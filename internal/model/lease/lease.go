@@ -27,6 +27,10 @@ const (
 	// RenewTimeout leaves time to try another station before a lease lapses.
 	RenewTimeout = 1500 * time.Millisecond
 
+	// NoticedWithinS is for how many seconds a source can have been dead before frames call it silent. That usually takes about 4 s,
+	// and this long only if the coordinators' leader changes meanwhile.
+	NoticedWithinS = 15
+
 	maxLabel = 64
 )
 

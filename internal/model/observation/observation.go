@@ -81,14 +81,3 @@ func (f *Facts) Describe(a *answer.Answer, whole float64, count uint64) {
 		a.Observed = min(a.Observed, answer.FloorObserved(float64(saved)/float64(saved+f.Refused)))
 	}
 }
-
-// Shed is what was turned away, for lack of room, of an area's delayed readings of one second.
-type Shed struct {
-	_          struct{} `cbor:",toarray"`
-	Second     reading.Second
-	Unobserved float64 // in cells
-	Refusals   Refusals
-}
-
-// Facts returns what that adds to the facts about its second.
-func (s Shed) Facts() Facts { return Facts{Unobserved: s.Unobserved, Refusals: s.Refusals} }

@@ -273,12 +273,14 @@ func (r *Region) placesIn(b *past.Block, takes Takes) placesFunc {
 func (c *Counter) note(b *past.Block, n *past.Note, places placesFunc) {
 	facts, relevant := factsOf(&n.Fact, b.Home, &c.Filter)
 	for arrival := max(n.From, b.From); relevant && arrival < min(n.To, b.To); arrival++ {
-		filing := c.filingOf(c.inBlock[arrival-b.From], uint32(n.Age))
-		if filing.lot != nil {
-			filing.lot.note(places(n.Cell, arrival, n.Age > 0), &facts)
-		}
-		if filing.silence != nil && len(facts.Silent) > 0 {
-			filing.silence.note(places(n.Cell, arrival, true), &facts)
+		for age, greatest := n.Ages(); age <= greatest; age++ {
+			filing := c.filingOf(c.inBlock[arrival-b.From], uint32(age))
+			if filing.lot != nil {
+				filing.lot.note(places(n.Cell, arrival, age > 0), &facts)
+			}
+			if filing.silence != nil && len(facts.Silent) > 0 {
+				filing.silence.note(places(n.Cell, arrival, true), &facts)
+			}
 		}
 	}
 }

@@ -28,7 +28,8 @@ func (d *delayedSection) forgetShares() {
 	d.shares, d.builder = nil, nil
 }
 
-func (s *Second) delayedShares() []frame.Share {
+// DelayedShares returns the frame's shares of delayed readings. They are valid until the second is changed or sealed.
+func (s *Second) DelayedShares() []frame.Share {
 	if d := &s.delayed; d.builder == nil && d.readings.Len() > 0 {
 		d.builder = saved.NewBuilder()
 		d.builder.Cohorts = true

@@ -164,6 +164,9 @@ func (s *Second) Attend(log Log) bool {
 	return s.attended
 }
 
+// HadNoWriter reports whether a note calls the second unobserved.
+func (s *Second) HadNoWriter() bool { return s.notes.Unobserved(s.At) }
+
 // IsAttended reports whether the entries include an attendedEntry. No writer seals a second before that entry is on both disks.
 func IsAttended(entries [][]byte) bool {
 	return slices.ContainsFunc(entries, func(entry []byte) bool { return len(entry) > 0 && entry[0] == attendedEntry })
@@ -186,7 +189,10 @@ func (s *Second) Frame() []byte {
 		builder.Fill(f.Shares, s.readings, &s.group.city.Grid, s.group.salt)
 	}
 	s.notes.Fill(&f)
-	f.Delayed, f.ShedDelayed = s.delayedShares(), s.shedDelayed()
+	f.Delayed, f.ShedDelayed = s.DelayedShares(), s.shedDelayed()
+	if s.group.version >= epoch.Lagged {
+		s.notes.FillLags(&f)
+	}
 	s.frame, s.digest = f.Encode(), epoch.Hash{}
 	return s.frame
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // A Note is what was measured in each of some consecutive seconds.
@@ -22,6 +23,10 @@ type Note struct {
 	Refused    []frame.Refusal `cbor:"6,keyasint,omitempty"` // without their Saved
 	Feeders    frame.Feeders   `cbor:"7,keyasint,omitzero"`
 	ShedIn     []frame.Refusal `cbor:"8,keyasint,omitempty"` // the part of Shed that is no fair sample of the group's readings
+
+	// Lag is the greatest age of the delayed readings that were to be expected (lag.go). In a note of a silence, those may be with the
+	// silent feeder. In any other, they are lost if the second is unobserved.
+	Lag reading.Second `cbor:"9,keyasint,omitempty"`
 }
 
 // Append adds the note's encoding to b.
@@ -74,6 +79,31 @@ func (notes Notes) Fill(f *frame.Frame) {
 		}
 	}
 	f.Shed = reading.ShareOf(shed, max(saved+shed, 1))
+}
+
+// FillLags adds to a frame, after Fill, the earlier seconds whose late readings it may lack because of an outage or a silence.
+func (notes Notes) FillLags(f *frame.Frame) {
+	var unobserved, silent reading.Second
+	for _, n := range notes {
+		switch {
+		case f.Second < n.From || n.Through < f.Second:
+		case n.isOfSilence():
+			silent = max(silent, n.Lag)
+		case f.Unobserved:
+			unobserved = max(unobserved, n.Lag)
+		}
+	}
+	if unobserved > 0 {
+		f.ShedDelayed = append(f.ShedDelayed, frame.AgedShare{Age: uint16(min(unobserved, schedule.MaxDelay)), Younger: true, Share: reading.Whole})
+	}
+	if silent > 0 {
+		f.ShedDelayed = append(f.ShedDelayed, frame.AgedShare{Age: uint16(min(silent, schedule.MaxDelay)), Younger: true, Silent: true})
+	}
+}
+
+// Unobserved reports whether a note says that the group had no writer in a second.
+func (notes Notes) Unobserved(second reading.Second) bool {
+	return slices.ContainsFunc(notes, func(n Note) bool { return n.Unobserved && n.From <= second && second <= n.Through })
 }
 
 // RefusedCells returns the cells of which the notes have refusals in a second, in any order and some repeated. Fill needs their shares.

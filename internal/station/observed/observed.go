@@ -7,6 +7,8 @@
 //   - the seconds in which the group's own station was out of touch (home.go), or another station or a source that feeds it
 //     (feeder.go).
 //
+// With a late feed, an outage or a silence also marks the seconds before it, whose readings were then arriving (lag.go).
+//
 // Only the station that writes the group's log can take them. Its [Tracker] hands them over as notes before their seconds are
 // closed, and [Notes] put them in the frames. Package observation adds them up for an answer.
 //
@@ -178,6 +180,9 @@ type Progress struct {
 	Sealed    reading.Second // the newest that it, or a writer before it, has set about sealing
 	Closed    reading.Second // the newest whose frame must not change
 	Announced reading.Second // the newest whose frame was sent ahead, so that a change would delay it
+
+	// Lag is the group's. MaxLag is the greatest age at which it saves a reading, or 0 if its frames cannot state a lag.
+	Lag, MaxLag reading.Second
 }
 
 // Offer calls take with the notes about the seconds up to through, and forgets each that is taken. It reports whether all were,
@@ -189,6 +194,9 @@ func (t *Tracker) Offer(p Progress, through reading.Second, take func(Note) bool
 	t.notes.Forget(p.Closed)
 	maps.DeleteFunc(t.totals, func(key routerSecond, _ wire.ShedCount) bool { return key.second <= p.Closed })
 	t.notes = slices.DeleteFunc(t.notes, func(n Note) bool {
+		if n.From <= p.Closed && n.isOfSilence() { // Such a note begins where the feeder's last one ended, so this silence is new.
+			n.Lag = n.lagOfSilence(p)
+		}
 		n.From = max(n.From, p.Closed+1)
 		return (n.From <= through || t.due) && take(n)
 	})
