@@ -5,6 +5,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/lease"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -64,6 +65,14 @@ func (q *Query) ShareBeforeCluster(start, end reading.Second) float64 {
 		return 0
 	}
 	return float64(q.clusterFirst-start) / float64(end-start)
+}
+
+// EmptyUnnoticedS returns for how many seconds the query's windows can be empty, and in no doubt, only because a source has just died.
+func (q *Query) EmptyUnnoticedS() int {
+	if q.hasSources == nil || !q.hasSources.Load() {
+		return 0
+	}
+	return max(0, lease.NoticedWithinS-q.Window)
 }
 
 // appendLacks adds those fields as JSON.

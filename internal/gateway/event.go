@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"strconv"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -31,6 +32,7 @@ type Query struct {
 
 	roadLabels   []labels.Set   // on a network: those of its segments, by their kind
 	clusterFirst reading.Second // the cluster has no earlier readings
+	hasSources   *atomic.Bool   // whether the cluster has any; may be nil
 	graceMS      int64          // from a window's end to its cut-off
 	text         []byte         // length-prefixed JSON fragments: up to the status; the area, generation and epsilon; the start of each value
 }

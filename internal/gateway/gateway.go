@@ -57,6 +57,8 @@ type Gateway struct {
 	clock clustertime.Gateway
 	masks masks
 
+	hasSources atomic.Bool // as the view says, for its queries
+
 	byID      map[string]*windowRing
 	byKey     keyIndex
 	rings     []*windowRing
@@ -135,6 +137,7 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	g.view = v
 	g.masks.apply(u.Groups.Put)
+	g.hasSources.Store(len(v.Cluster.Sources) > 0)
 	if u.Cluster != nil { // It may have a longer late_s.
 		clear(g.checkAt)
 		for _, r := range g.rings {

@@ -67,7 +67,7 @@ func (g *Gateway) putQueries(now node.Now, arrivals []arrival) {
 	parallel.For(min(runtime.GOMAXPROCS(0), 1+len(arrivals)/perWorker), len(arrivals), func(i int) {
 		a, times := &arrivals[i], g.view.City.Schedule
 		a.ring = newWindowRing(newQuery(*a.row, times), times, a.capacity)
-		a.ring.clusterFirst = g.view.Cluster.First
+		a.ring.clusterFirst, a.ring.hasSources = g.view.Cluster.First, &g.hasSources
 		a.ring.inherit(a.old)
 		a.listed = listed(&a.ring.Query)
 	})

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/lease"
@@ -164,4 +165,16 @@ func TestASourceThatIsBackWithinAGraceIsNamedInTheSecondsOfItsOutage(t *testing.
 	c.expectNamed(-1, false, died-10, died+1)
 	c.expectNamed(-1, true, died+5, died+20)
 	c.expectNamed(-1, false, died+23, died+60)
+}
+
+func TestADeadSourceIsNamedFromItsFirstSecondWithoutReadings(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-dead-source-looks-like-an-empty-road")
+	c, running := newRing(t, 1), true
+	c.renew(c.nodes[4], &running, 0, 1)
+	c.Run(10 * sec)
+	stopped := c.Second()
+	running = false
+	c.Run(10 * sec)
+	c.expectNamed(-1, true, stopped+1, stopped+6)
 }

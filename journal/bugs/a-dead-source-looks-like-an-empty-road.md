@@ -1,6 +1,7 @@
 # A dead source looks like an empty road
 
-Fixed from about 4 s after its death. Until then it is a limit, with a proof. No count is wrong, and it [ends no jam](silence-ended-a-jam.md).
+Fixed from about 4 s after its death. Until then it is open for the answers that are cut off in those seconds, and for all answers in a city without a `late_s`.
+No count is wrong. It [ends no jam](silence-ended-a-jam.md), and [no other alert](a-dead-source-ended-an-alert.md). With a `late_s`, the frame that first names the source [also marks the seconds before](an-outage-left-a-late-feeds-seconds-unmarked.md).
 
 **Found by** an independent review of the documented limits, and shown by killing a GTFS bridge.
 
@@ -33,4 +34,4 @@ Once the source is named, every answer is [in doubt](../doubt.md), also one that
 Seconds stay marked even if a later grace saves all their readings. Later frames are not quiet while a source is silent.
 
 **Test.** `TestTheRoadsOfADeadBridgeAreNotCalledEmpty` and `TestATopicIsSilentWhileItsBrokerOrItsSourceIsDown` in cmd/gridline, and feeders_test.go in internal/station.
-There `TestADeadSourceIsNamedWithinFiveSecondsAndOneThatOnlyHasNoReadingsNever` and `TestASourceThatIsBackWithinAGraceIsNamedInTheSecondsOfItsOutage` hold what the manual states. They replace two that asked for the source to be named from its first missed renewal, and in earlier seconds.
+There `TestADeadSourceIsNamedWithinFiveSecondsAndOneThatOnlyHasNoReadingsNever` and `TestASourceThatIsBackWithinAGraceIsNamedInTheSecondsOfItsOutage` hold what the manual states. `TestADeadSourceIsNamedFromItsFirstSecondWithoutReadings` is expected to fail. The first two replace two that asked for the source to be named from its first missed renewal, and in earlier seconds.

@@ -170,6 +170,9 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 		return s
 	}
 	outcome, value := r.Evaluate(a)
+	if outcome == NoTraffic && r.window.Flow.Settling > 0 { // The answer is final, but its source may have died unnoticed.
+		outcome = Unsettled
+	}
 	settled := s.settle(outcome == Unsettled, a.EndMS, r.window.Flow)
 	_, below := r.limit()
 	s.Mixed, s.Emptied, s.reason = mixed, false, byTraffic

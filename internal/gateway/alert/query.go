@@ -76,6 +76,9 @@ func (r *Rule) judge(s State, p gateway.Place, a *api.Answer, flow answer.Flow) 
 	case !Answered(&r.Rule, p):
 		return State{CreatedMS: s.CreatedMS, EndMS: a.EndMS, NoVerdict: true, reason: notAnswered}
 	}
+	if s.Speed.Firing {
+		flow.Settling = max(flow.Settling, q.EmptyUnnoticedS())
+	}
 	own := *r
 	own.meanByTime = q.MeanByTime(a, flow)
 	if r.BelowShareOfUsual == nil {

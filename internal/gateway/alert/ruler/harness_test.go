@@ -31,6 +31,7 @@ const (
 
 	jam, free  reading.Speed = 100, 2000
 	unanswered reading.Speed = 0 // the window is incomplete
+	deserted   reading.Speed = 1 // the window is empty
 )
 
 // A world is real gateways and rulers in simulated time, around a scripted leader, merger and receiver.
@@ -135,6 +136,9 @@ func (w *world) addRule(id string, r api.Rule) {
 }
 
 func answerAt(key uint64, end reading.Second, speed reading.Speed) answer.Answer {
+	if speed == deserted {
+		return answer.Answer{Query: key, End: end, Status: answer.Empty, Observed: 1}
+	}
 	if speed == unanswered {
 		return answer.Answer{Query: key, End: end, Status: answer.Incomplete}
 	}
