@@ -41,6 +41,7 @@ class Ledger:
         self.second = self.readings["time"] // 1000
         self.least, self.most = numpy.full(len(self.second), NEVER, numpy.int16), numpy.full(len(self.second), -1, numpy.int16)
         self.saved, self.late, self.unknown = numpy.zeros((3, len(self.second)), bool)
+        self.first_sent = numpy.full(len(self.second), 1 << 62)
         for batch in record.batches:
             self.add(batch)
             self.check_times(batch)
@@ -52,6 +53,7 @@ class Ledger:
         self.tally.figures["shed, each time"] += int((batch.statuses == SHED).sum())
         self.least[aged], self.most[aged] = numpy.minimum(self.least[aged], ages), numpy.maximum(self.most[aged], ages)
         self.saved[aged] = True
+        self.first_sent[batch.numbers] = numpy.minimum(self.first_sent[batch.numbers], batch.sent)
         for said, status in (self.saved, SAVED_AT_SOME_AGE), (self.late, LATE), (self.unknown, UNKNOWN):
             said[batch.numbers[batch.statuses == status]] = True
 

@@ -49,6 +49,13 @@ def say_otherwise(status: Callable[[int], int], of_all_copies: bool = False) -> 
     return spoil
 
 
+def hide_the_outages(record: Record, _: numpy.ndarray) -> None:
+    """It needs a run in which some group could save nothing for a while."""
+    for *_, answer in record.answers:
+        if "observed" in answer:
+            answer.update(observed=1, silent_stations=0, doubt=[])
+
+
 def change_a_row(field: str) -> Spoiler:
     def spoil(_: Record, rows: numpy.ndarray) -> None:
         rows[field][0] = not rows[field][0]
@@ -67,6 +74,7 @@ SPOILERS: dict[str, tuple[str, Spoiler]] = {
     "a mean": ("A7", add("ask", "mean_mps", 0.002)),
     "a cut-off": ("G4", add("live", "cutoff_ms", 1000)),
     "a percentile": ("A2", shift_a_percentile),
+    "all is called observed": ("O1", hide_the_outages),
     "a window lacks a segment": ("N1", drop_a_row),
     "a window comes twice": ("S1", repeat_an_answer),
     "a saved reading is called late": ("G1", say_otherwise(lambda _: LATE)),

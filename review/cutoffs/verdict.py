@@ -9,6 +9,7 @@ from functools import cache
 
 import numpy
 from cutoffs.ledger import NEVER, Ledger
+from cutoffs.observed import check_observed, offered_of
 from cutoffs.record import BIN_MS, TAGS, Record
 from cutoffs.tally import Tally
 from cutoffs.truth import UNMATCHED, Place, Truth, test_figures
@@ -71,7 +72,8 @@ class Verdict(Tally):
         super().__init__(record)
         for demand in record.demands:
             self.test(*demand)
-        truth = Truth(table_of(Ledger(record, self, archived)), record.maps)
+        ledger = Ledger(record, self, archived)
+        truth, offered = Truth(table_of(ledger), record.maps), offered_of(ledger)
         self.ends, self.rows, by_query = {}, defaultdict(list), {}
         for source, at, query, answer in record.answers:
             self.figures[f"{source.split()[0]}{' segment' * ('segment' in answer)} {answer['status']}"] += 1
@@ -84,6 +86,7 @@ class Verdict(Tally):
                 self.test("A5", not answer.get("count") and not answer.get("values") and answer.get("covered", 0) < 1, at, source, answer)
         for query, heard in by_query.values():
             check_numbers(self, truth, query, heard)
+            check_observed(self, offered, query, heard)
         self.check_last_windows()
 
     def ends_a_window(self, source: str, at: int, query: dict, answer: dict) -> bool:
