@@ -46,7 +46,7 @@ func (c *banCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	groups, advice := groupsEverSeating(c.Node, status.Groups), "It has had no seat in any group within retention_s."
 	if len(groups) > 0 {
 		advice = fmt.Sprintf("It could falsify any second whose frames these groups still kept when it was stolen. To hide those seconds:\n\n    gridline mask %s --from TIME\n\n"+
-			"TIME is the theft less retention_s.", strings.Trim(fmt.Sprint(groups), "[]"))
+			"TIME is the theft less retention_s and late_s.", strings.Trim(fmt.Sprint(groups), "[]"))
 	}
 	const older = "Seats that it left over retention_s ago are not recorded. If it was stolen before then, mask the groups that it may have stood in for too."
 	return c.say(map[string]any{"node": c.Node, "state": "banned", "groups": groups}, "%s is banned. %s\n%s", c.Node, advice, older)
@@ -74,7 +74,7 @@ type maskCommand struct {
 }
 
 func (*maskCommand) Help() string {
-	return "Windows that need those seconds become incomplete, and all bins of history that overlap them are left out of answers. " +
+	return "It hides the readings that arrived at the groups in those seconds, also late ones. Windows and bins that could have any become incomplete, from late_s earlier on. " +
 		"Nothing is deleted, so a program that reads the store's files still sees those bins. " +
 		"The mergers count their windows again, so answers may be late for a moment."
 }

@@ -51,9 +51,11 @@ func (g *Gateway) HeardMasks() []view.SecondRange {
 	return g.masks.heard
 }
 
-// mayBeMasked reports whether a window of a query may need a masked second.
+// mayBeMasked reports whether a window of a query may need a masked second, also for the late readings that it waits for.
 func (g *Gateway) mayBeMasked(q *view.Query, end reading.Second) bool {
-	overlaps := func(s view.SecondRange) bool { return s.From < end && end-reading.Second(q.Window) <= s.Through }
+	overlaps := func(s view.SecondRange) bool {
+		return s.From < end+q.Delay && end-reading.Second(q.Window) <= s.Through
+	}
 	for id, group := range g.masks.byGroup {
 		if slices.ContainsFunc(group.Spans, overlaps) && g.masks.reachOf(g.view, id).has(g.view.City, q) {
 			return true

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -65,4 +66,17 @@ func TestAMaskGivesGapsToAHomeThatLentAtAnotherTime(t *testing.T) {
 	h.restart()
 	h.until(24)
 	h.expect(h.subscribe(Subscription{}), "q gap 1-10")
+}
+
+func TestAMergerThatHasNotHeardOfAMaskIsNotBelievedAboutTheLateReadingsOfItsSeconds(t *testing.T) {
+	h := newHarness(t, 500)
+	q := h.newQuery("q", 1, 1)
+	q.Delay = 10
+	h.put(q)
+	h.maskFirstSeconds(0)
+	for end, want := range map[reading.Second]bool{firstSeconds.From - 10: false, firstSeconds.From - 9: true, firstSeconds.From: true} {
+		if got := h.g.mayBeMasked(&q, end); got != want {
+			t.Errorf("the window that ends %d s before the mask may be masked: %v", firstSeconds.From-end, got)
+		}
+	}
 }

@@ -236,3 +236,17 @@ func TestADeletedQueryCountsTheLateReadingsThatItHasAndNeedsNoneFromAfterItsDele
 		}))
 	}
 }
+
+func TestAMaskHidesTheLateReadingsThatArrivedInItsSeconds(t *testing.T) {
+	d := newGracedDay(t, 6)
+	second := reading.SecondOf(binOfWednesday(3).UnixMilli()) // The second bin's addition arrived then.
+	d.Masked = Masked{{From: second, Through: second}}
+	if first, both := d.askAt(6, 1, false), d.askAt(6, 2, false); first.Count != 3 || both.Status != answer.Incomplete {
+		t.Errorf("the first bin is %+v, and with the second %+v", first, both)
+	}
+	for source, a := range d.partialAnswers(2) {
+		if a.Count != 3+1 || !a.MayGrow {
+			t.Errorf("a partial answer from the %s: %+v", source, a)
+		}
+	}
+}

@@ -223,7 +223,7 @@ func (p *pass) run(ctx context.Context, s source, readingBins chan struct{}) (er
 	readingBins <- struct{}{}
 	defer func() { <-readingBins }()
 	var rows chain
-	addRow := p.Masked.leaveOut(func(b *Bin) {
+	addRow := p.unmasked(&p.period.times, func(b *Bin) {
 		if step, selected := p.period.StepOf(b.Start()); selected && b.Start() < p.period.arrivedBefore(step) {
 			rows.next(b, p.period.additionsBeforeMS(step), p.add)
 		}

@@ -53,7 +53,8 @@ type History struct {
 
 	MaxBytes int             // that one call of Answer or ImportBatch may take; 0 for no limit
 	Standing map[uint64]bool // the first generations of the queries that exist, whose bins go only when they expire
-	Masked   Masked          // bins of these seconds are left out of answers, but stay in the store, since a mask can be lifted
+	Masked   Masked          // rows that arrived in these seconds are left out of answers, but stay in the store, since a mask can be lifted
+	Moved    Masked          // bins of these seconds are left out too, since two clusters may have shared their readings
 
 	Networks map[string]view.Network // as in the view. They decide between copies of a bin of segments that have different maps.
 

@@ -5,15 +5,16 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// Masked are the seconds that are masked in any group. A bin does not say which groups it needed, so all that overlap them are taken as missing.
+// Masked are the seconds that are masked in any group. A bin does not say which groups it needed, so every row whose
+// readings arrived in one of them is taken as missing, and so is the bin that has the row.
 type Masked []view.SecondRange
 
 // MaskedIn returns a view's masked seconds, in order.
 func MaskedIn(v *view.View) (m Masked) {
-	m = v.Cluster.Succession.Hidden()
 	for _, g := range v.Groups {
 		m = append(m, g.Masks.Spans...)
 	}
@@ -28,19 +29,20 @@ func (m Masked) overlaps(from, to reading.Second) bool {
 	return slices.ContainsFunc(m, func(s view.SecondRange) bool { return from <= s.Through && s.From < to })
 }
 
-// has reports whether a bin is masked. A bin that a user has imported never is, since importing is how masked time is replaced.
-func (m Masked) has(b *Bin) bool {
-	return m.hides(b.ImportedMS, b.Start(), b.Start()+reading.Second(b.Seconds))
+// hides reports whether a row of a bin is left out of answers, given when its readings arrived. A bin that a user has imported
+// never is, since importing is how masked time is replaced. One that is backfilled from an earlier cluster has its late readings in itself.
+func (h *History) hides(importedMS int64, bin, arrival timeRange, times *schedule.Schedule) bool {
+	if importedMS == Backfilled {
+		arrival.to += times.Late()
+	}
+	return (importedMS == 0 || importedMS == Backfilled) && (h.Masked.overlaps(arrival.from, arrival.to) || h.Moved.overlaps(bin.from, bin.to))
 }
 
-func (m Masked) hides(importedMS int64, from, to reading.Second) bool {
-	return (importedMS == 0 || importedMS == Backfilled) && m.overlaps(from, to)
-}
-
-// leaveOut returns a function that passes on to take the bins that are not masked.
-func (m Masked) leaveOut(take func(*Bin)) func(*Bin) {
+// unmasked returns a function that passes on to take the rows that are not left out of answers.
+func (h *History) unmasked(times *schedule.Schedule, take func(*Bin)) func(*Bin) {
 	return func(b *Bin) {
-		if !m.has(b) {
+		length := reading.Second(b.Seconds)
+		if !h.hides(b.ImportedMS, timeRange{b.Start(), b.Start() + length}, timeRange{b.Arrival(), b.Arrival() + length}, times) {
 			take(b)
 		}
 	}

@@ -12,7 +12,7 @@ type source struct {
 func (h *History) plan(c *catalog, p *Period) (sources []source) {
 	usable := func(u unit, days timeRange, length reading.Second) []sumFile {
 		files := c.current(u, days)
-		if files == nil || h.Masked.overlaps(days.from, days.to) {
+		if files == nil || h.Moved.overlaps(days.from, days.to) || h.Masked.overlaps(days.from, max(days.to+p.times.Late(), reading.SecondOf(lastArrivalOf(files))+p.bin)) {
 			return nil
 		}
 		for from := days.from; from < days.to; from += length {

@@ -153,7 +153,12 @@ func (s *screen) readFile(ctx context.Context, file segmentFile) error {
 
 func (s *screen) readSection(f *openSegmentFile, batch *segmentBatch, section section, asked []int32) error {
 	counts := func(start reading.Second) bool {
-		return s.selects(start) && (f.Until == 0 || start+f.Seconds <= reading.Second(f.Until)) && !s.Masked.hides(batch.ImportedMS, start, start+f.Seconds)
+		end, times := start+f.Seconds, &s.period.times
+		arrivedBy := end
+		if batch.ImportedMS == 0 { // The bin is masked with any of its additions.
+			arrivedBy += (times.LateOf(end-1) + f.Seconds - 1) / f.Seconds * f.Seconds
+		}
+		return s.selects(start) && (f.Until == 0 || end <= reading.Second(f.Until)) && !s.hides(batch.ImportedMS, timeRange{start, end}, timeRange{start, arrivedBy}, times)
 	}
 	if batch.Newest == batch.Arrival && counts(batch.Arrival) {
 		marks := s.marksAt(batch.Arrival)

@@ -161,7 +161,9 @@ func (h *historyHandlers) carryMasks(ctx context.Context, t *succession.Takeover
 		set = append(set, m)
 		err := h.backend.control.Mask(ctx, control.Mask{Group: city.StationID(m.Group), Seconds: history.SecondsOf(m), Stored: true})
 		if errors.Is(err, control.ErrConflict) {
-			plan.Hide(history.SecondsOf(m))
+			seconds := history.SecondsOf(m)
+			seconds.From -= t.City.Schedule.Late() // These are the readings' own seconds, and no longer those of their arrival.
+			plan.Hide(seconds)
 		} else if err != nil {
 			return err
 		}

@@ -170,7 +170,7 @@ func (b *Backfiller) nextRound(s *Source, due []*view.Query) (queries []*view.Qu
 // bins returns the queries' complete rows that arrived in some whole bins. ends has, for each query, the first of those bins in which
 // it lacks readings that may yet be archived, or else to.
 func (s *Source) bins(ctx context.Context, queries []*view.Query, from, to reading.Second) (bins []history.Bin, ends progress, err error) {
-	s.Masks = nil // History applies them when it is read.
+	s.unmask()
 	binner, length := history.NewBinner(s.Archive.City, queries), reading.Second(s.Archive.City.HistoryBinS)
 	imported := importedBins{length: length}
 	var all *pane.Tally[history.Row]

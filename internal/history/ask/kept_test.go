@@ -5,7 +5,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/memfiles"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -20,9 +19,7 @@ func TestAPartialAnswerLeavesOutABinOnceAndWhollyThoughItArrivedInTwoHours(t *te
 	const from = 5*past.Hour - 2*bin // The second bin from here gets readings in the next two hours, and the last of those is not archived.
 	for name, spoil := range map[string]func(*world){
 		"all its hours lack something": func(w *world) {
-			for home := range city.StationID(3) {
-				w.Masks[home] = view.Masks{Spans: []view.SecondRange{{From: monday + from + bin, Through: monday + from + 2*bin - 1}}}
-			}
+			w.Moved = []view.SecondRange{{From: monday + from + bin, Through: monday + from + 2*bin - 1}}
 		},
 		"only its last does": func(w *world) { w.offline = true },
 	} {

@@ -35,9 +35,10 @@ func TestALostFileOrAMaskMakesJustTheStepsIncompleteWhoseReadingsItMayHide(t *te
 		"a lost file":                         {func(w *world) { replace(w) }, "oiiio"},
 		"the first second's delayed readings": {func(w *world) { replace(w, delayed(past.Missing, 0, 1)) }, "oiioo"},
 		"the next second's":                   {func(w *world) { replace(w, delayed(past.Missing, 1, 2)) }, "ooiio"},
-		"a masked home":                       {func(w *world) { w.Masks[2] = maskOf(0) }, "oooio"},
-		"a mask of the group that was the home when they arrived": {func(w *world) { replace(w, delayed(past.Lent, 0, bin)); w.Masks[hub] = maskOf(-bin - 1) }, "oiooo"},
-		"that group's mask of an earlier second":                  {func(w *world) { replace(w, delayed(past.Lent, 0, bin)); w.Masks[hub] = maskOf(-bin - 2) }, "ooooo"},
+		"a masked home":                       {func(w *world) { w.Masks[2] = maskOf(0) }, "oiiio"},
+		"a mask of the group that was the home when they arrived":         {func(w *world) { replace(w, delayed(past.Lent, 0, bin)); w.Masks[hub] = maskOf(0) }, "oiioo"},
+		"that group's mask of an earlier second":                          {func(w *world) { replace(w, delayed(past.Lent, 0, bin)); w.Masks[hub] = maskOf(-1) }, "ooooo"},
+		"a mask of the home's namesake, while another group had the home": {func(w *world) { replace(w, delayed(past.Lent, 0, bin)); w.Masks[2] = maskOf(0) }, "ooooo"},
 	} {
 		w := newWorld(t, int((bin+1).Millis())+500)
 		test.spoil(w)

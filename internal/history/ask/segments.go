@@ -210,7 +210,7 @@ func (f *SegmentFiller) count(ctx context.Context, s *Source, q *view.Query, ver
 	if err != nil {
 		return nil, err
 	}
-	s.Masks = nil // History applies them when it is read.
+	s.unmask()
 	c := s.Archive.City
 	return counts, s.again(func() error {
 		counts = newSegmentCounts(q, region)

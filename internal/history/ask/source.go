@@ -20,6 +20,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,8 +45,10 @@ type Source struct {
 	Archive  *archive.Archive
 	Cluster  view.Cluster
 	Networks map[string]view.Network
-	Masks    map[city.StationID]view.Masks
-	Open     reading.Second // the oldest second of arrival that is not sealed
+	Masks    map[city.GroupID]view.Masks
+	AnyGroup []view.SecondRange // masks whose groups are not known
+	Moved    []view.SecondRange // the seconds whose readings two clusters may have shared
+	Open     reading.Second     // the oldest second of arrival that is not sealed
 	Mergers  Mergers
 	// Patience is for how long readings that are out of the mergers' reach are asked for again.
 	Patience time.Duration
@@ -83,18 +86,29 @@ func SourceOf(v *view.View, kept store.Store, log *slog.Logger, millis int64, me
 			s.Masks[id] = g.Masks
 		}
 	}
-	s.MaskEverywhere(v.Cluster.Succession.Hidden())
+	s.Moved = v.Cluster.Succession.Hidden()
 	s.Cluster.UnknownPast = s.Cluster.UnknownPast || len(v.Cluster.Succession.Earlier) > 0
 	return s
 }
 
 // MaskEverywhere adds masks whose groups are not known.
 func (s *Source) MaskEverywhere(spans []view.SecondRange) {
-	for _, span := range spans {
-		for _, station := range s.Archive.City.Stations {
-			s.Masks[station.ID] = s.Masks[station.ID].With(span, true)
+	s.AnyGroup = append(s.AnyGroup, spans...)
+}
+
+// unmask is for making bins, to which history applies the masks when it is read.
+func (s *Source) unmask() { s.Masks, s.AnyGroup, s.Moved = nil, nil, nil }
+
+// masked returns a block that lacks what the masks hide of another, which has the notes of its extent. An earlier cluster's masks
+// were carried over for each shard, whichever group had it.
+func (s *Source) masked(b *past.Block) *past.Block {
+	times, anyGroup := s.Archive.City.Schedule, s.AnyGroup
+	for _, span := range s.Masks[b.Home].Spans {
+		if span.From < s.Cluster.First {
+			anyGroup = append(slices.Clip(anyGroup), view.SecondRange{From: span.From, Through: min(span.Through, s.Cluster.First-1)})
 		}
 	}
+	return &past.Block{Extent: b.Extent, Notes: slices.Concat(b.Masked(times, s.Masks), b.MaskedAtAnyGroup(times, anyGroup), s.missing(b.Extent, s.Moved).Notes)}
 }
 
 // SealsSoon reports whether some seconds before an end are not sealed, though they are over, or nearly so.
@@ -271,9 +285,12 @@ func (s *Source) list(ctx context.Context) (*archive.Listing, error) {
 }
 
 // onlyInBins returns a block that lacks the seconds whose readings came from another cluster as bins alone.
-func (s *Source) onlyInBins(e past.Extent) *past.Block {
+func (s *Source) onlyInBins(e past.Extent) *past.Block { return s.missing(e, s.Cluster.BinsAlone()) }
+
+// missing returns a block that lacks the readings of some seconds, whenever they arrived.
+func (s *Source) missing(e past.Extent, seconds []view.SecondRange) *past.Block {
 	b := &past.Block{Extent: e}
-	for _, span := range s.Cluster.BinsAlone() {
+	for _, span := range seconds {
 		for _, n := range past.Throughout(e, s.Archive.City.Schedule, past.Missing) {
 			b.Notes = n.AppendAbout(b.Notes, span)
 		}
@@ -285,6 +302,7 @@ func (s *Source) onlyInBins(e past.Extent) *past.Block {
 func (s *Source) read(ctx context.Context, l *archive.Listing, want archive.Want, bounds past.Bounds, add func(*past.Block)) error {
 	times := s.Archive.City.Schedule
 	var unknownLate error
+	var noted past.Extent // An extent's first block has its notes.
 	take := func(b *past.Block) {
 		for _, g := range b.Later {
 			if earlier := g.From < s.Cluster.First; earlier && b.From < s.Cluster.First && !s.earlierLate {
@@ -294,12 +312,10 @@ func (s *Source) read(ctx context.Context, l *archive.Listing, want archive.Want
 			}
 		}
 		add(b)
-		if len(s.Masks) > 0 {
-			add(past.Masked(b.Extent, b.Notes, s.Masks))
+		if len(s.Masks)+len(s.AnyGroup)+len(s.Moved) > 0 && b.Extent != noted {
+			noted = b.Extent
+			add(s.masked(b))
 		}
-	}
-	if len(s.Masks) > 0 {
-		add(past.Masked(want.Extent, past.Throughout(want.Extent, times, past.Lent), s.Masks))
 	}
 	earlier := false
 	gaps, err := l.Read(ctx, want, func(b *past.Block) { earlier = earlier || b.From < s.Cluster.First; take(b) })

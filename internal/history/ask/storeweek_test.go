@@ -85,7 +85,7 @@ func newWeek(t *testing.T, seed uint64, seen map[string]bool) *week {
 	}
 	w.Cluster.Succession = view.Succession{Earlier: []view.EarlierFolder{{Cluster: "old", Until: first}}, Move: view.SecondRange{From: first, Through: moved}}
 	w.Cluster.UnknownPast = true
-	w.Masks[0] = w.masksOfTheMove()
+	w.Moved = w.Cluster.Succession.Hidden()
 	w.Archive.Store = succession.Through(w.files, &w.Cluster)
 	w.sound, w.Archive = *w.Source, &archive.Archive{Store: succession.Through(w, &w.Cluster), Cluster: "new", City: w.Archive.City, Log: w.Archive.Log}
 	for d := range daysOfWeek {
@@ -106,11 +106,7 @@ func newWeek(t *testing.T, seed uint64, seen map[string]bool) *week {
 }
 
 func (w *week) historyOf(cluster string, files store.Store) *history.History {
-	return &history.History{Store: succession.Through(files, &w.Cluster), Cluster: cluster, Log: w.Archive.Log, Masked: w.Masks[0].Spans}
-}
-
-func (w *week) masksOfTheMove() view.Masks {
-	return view.Masks{}.With(w.Cluster.Succession.Move, true)
+	return &history.History{Store: succession.Through(files, &w.Cluster), Cluster: cluster, Log: w.Archive.Log, Masked: w.Masks[0].Spans, Moved: w.Moved}
 }
 
 // work has some node do one thing. One that fails does not try again, as if it had crashed.
@@ -132,7 +128,7 @@ func (w *week) work() {
 		})
 		w.audit()
 	case what == 4:
-		w.inTurn(func() { w.Masks[0] = w.masksOfTheMove() })
+		w.inTurn(func() { delete(w.Masks, 0) })
 		w.audit()
 	case what < 8:
 		w.runOldCluster(max(d, 1))
@@ -228,7 +224,14 @@ func (w *week) auditDay(d int) {
 
 func (w *week) auditBin(b auditedBin, a *answer.Answer, mayHaveExpired bool) {
 	e := pieceOfBin(b.day, b.n)
-	masked := slices.ContainsFunc(w.Masks[0].Spans, func(s view.SecondRange) bool { return s.From < e.To && e.From <= s.Through })
+	overlaps := func(spans []view.SecondRange, end reading.Second) bool {
+		return slices.ContainsFunc(spans, func(s view.SecondRange) bool { return s.From < end && e.From <= s.Through })
+	}
+	arrivedBy := e.To + w.Archive.City.Schedule.LateOf(e.To-1)
+	if e.To <= w.Cluster.First {
+		arrivedBy = e.To + w.old.Archive.City.Schedule.Late()
+	}
+	masked := overlaps(w.Moved, e.To) || overlaps(w.Masks[0].Spans, arrivedBy)
 	want := w.savedIn(e.From, e.To) + w.old.savedIn(e.From, e.To)
 	switch {
 	case a.Complete() && (masked || a.Count != want):
@@ -236,7 +239,7 @@ func (w *week) auditBin(b auditedBin, a *answer.Answer, mayHaveExpired bool) {
 	case a.Complete():
 		w.complete[b] = true
 	case !w.complete[b]:
-	case masked:
+	case masked || b.of == "history" && overlaps(w.Masks[0].Spans, (arrivedBy+shortBin-1)/shortBin*shortBin): // It goes by whole bins of arrival.
 		w.seen["masked"] = true
 	case mayHaveExpired:
 		w.seen["expired"] = true
@@ -248,7 +251,7 @@ func (w *week) auditBin(b auditedBin, a *answer.Answer, mayHaveExpired bool) {
 // heal lets all changes land, and has all work done once more. Only the bins of the move may then be missing from history.
 func (w *week) heal() {
 	w.healed = true
-	w.Masks[0] = w.masksOfTheMove()
+	delete(w.Masks, 0)
 	for _, effect := range w.late {
 		w.must(effect())
 	}

@@ -74,7 +74,7 @@ func (h *Handle) history() *history.History {
 	v := h.Gateway.View()
 	return &history.History{
 		Store: succession.Through(h.Store, &v.Cluster), Cluster: v.Cluster.ID, Log: h.Log,
-		Masked: append(history.MaskedIn(v), h.Gateway.HeardMasks()...), Upgrade: rowUpgrade(v), Networks: v.Networks,
+		Masked: append(history.MaskedIn(v), h.Gateway.HeardMasks()...), Moved: v.Cluster.Succession.Hidden(), Upgrade: rowUpgrade(v), Networks: v.Networks,
 	}
 }
 

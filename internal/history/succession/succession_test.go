@@ -76,7 +76,7 @@ func (c *cluster) source() *ask.Source {
 }
 
 func (c *cluster) history() *history.History {
-	return &history.History{Store: succession.Through(c.files, &c.view.Cluster), Cluster: c.view.Cluster.ID, Log: slog.Default(), Masked: history.MaskedIn(&c.view)}
+	return &history.History{Store: succession.Through(c.files, &c.view.Cluster), Cluster: c.view.Cluster.ID, Log: slog.Default(), Masked: history.MaskedIn(&c.view), Moved: c.view.Cluster.Succession.Hidden()}
 }
 
 // tidy compacts all that the cluster reads, and sums it.

@@ -55,23 +55,9 @@ func gapsOf(c *city.City, r *read, b *past.Block, masks map[city.StationID]view.
 	}
 	add(b.Notes, false)
 	if len(masks) > 0 {
-		add(maskedIn(c, b, masks), true)
+		add(b.Masked(c.Schedule, masks), true)
 	}
 	return gaps
-}
-
-// maskedIn returns notes of what a block has from masked frames.
-func maskedIn(c *city.City, b *past.Block, masks map[city.StationID]view.Masks) (notes []past.Note) {
-	for _, n := range slices.Concat(b.Notes, past.Throughout(b.Extent, c.Schedule, past.Lent)) {
-		for i := 0; n.Kind == past.Lent && i < len(masks[n.Group].Spans); i++ {
-			span, missing := masks[n.Group].Spans[i], n
-			missing.Kind, missing.From, missing.To = past.Missing, max(n.From, span.From), min(n.To, span.Through+1)
-			if missing.From < missing.To {
-				notes = append(notes, missing)
-			}
-		}
-	}
-	return notes
 }
 
 func kindOf(f *past.Fact) kinds {

@@ -133,19 +133,3 @@ func (n Note) AppendAbout(notes []Note, seconds view.SecondRange) []Note {
 func Unwatched(e Extent) *Block {
 	return &Block{Extent: e, Notes: []Note{{e.From, e.To, Fact{Kind: Unobserved, Cell: AllCells, Part: 1}}}}
 }
-
-// Masked returns a block without rows, whose notes call Missing what masked groups have saved. The Lent notes among notes say which groups
-// saved which parts. Masks can be undone, so they are applied when blocks are counted, and never stored in them.
-func Masked(e Extent, notes []Note, masks map[city.StationID]view.Masks) *Block {
-	b := &Block{Extent: e}
-	for _, n := range notes {
-		if n.Kind != Lent {
-			continue
-		}
-		n.Kind = Missing
-		for _, span := range masks[n.Group].Spans {
-			b.Notes = n.AppendAbout(b.Notes, span)
-		}
-	}
-	return b
-}
