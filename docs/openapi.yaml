@@ -336,7 +336,7 @@ components:
             - string
             - "null"
         observed:
-          description: "When ok, empty or withheld: at least this share of the area's cell-seconds had a writer, times the share of vehicles that were not shed. Where the refused readings outnumber those that were saved there, it is at most the share that was saved. It is 1 in normal running. It is lower for time before the cluster began, and stays low for an outage whose readings were all saved later. It can be far below the truth, since it goes by whole cells and groups, and counts a reading each time that it is shed. The share that was shed is partly an estimate."
+          description: "When ok, empty or withheld: at least this share of the area's cell-seconds had a writer, times the share of vehicles that were not shed. Where the refused readings outnumber those that were saved there, it is at most the share that was saved. It is 1 in normal running. It is lower for time before the cluster began, and stays low for an outage whose readings were all saved later. An outage also lowers it for the seconds before, whose late readings were then to come. It can be far below the truth, since it goes by whole cells and groups, and counts a reading each time that it is shed. The share that was shed is partly an estimate."
           format: double
           type:
             - number
@@ -385,7 +385,7 @@ components:
             - number
             - "null"
         silent_stations:
-          description: "When ok, empty or withheld: how many stations and sources that serve the area were out of touch during the window. Their senders may have reached nobody. Absent if none. A station serves the area if it is nearest to one of its cells, or has sent its groups readings in the last two minutes. Every source serves every area. Each counts until it is back, banned or forgotten."
+          description: "When ok, empty or withheld: how many stations and sources that serve the area were out of touch during the window, or while its late readings were to come. Their senders may have reached nobody. Absent if none. A station serves the area if it is nearest to one of its cells, or has sent its groups readings in the last two minutes. Every source serves every area. Each counts until it is back, banned or forgotten."
           format: int64
           type:
             - integer
@@ -429,7 +429,7 @@ components:
             - array
             - "null"
         vehicles:
-          description: "When ok or empty: an estimate of how many vehicles sent the readings. From about 40 on it is how many that report alike would tell as much. Absent where there are none, over 512 readings a second, or readings without ids or from before 0.10.0. Nine times in ten it is 0.6 to 1.5 times the true number."
+          description: "When ok or empty: an estimate of how many vehicles sent the readings. From about 40 on it is how many that report alike would tell as much. Absent where there are none, over 512 readings a second, or readings without ids or from before 0.10.0. Nine times in ten it is between half and twice the true number, and for up to 30 vehicles 0.6 to 1.5 times."
           format: int32
           minimum: 0
           type:

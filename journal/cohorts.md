@@ -72,7 +72,7 @@ On three scenes that played no part in those choices, with six feeds and both we
 | worst of 36 | 91% | 89% | 93% | 92% | 88% | 92% |
 | best | 99% | 99% | 99% | 100% | 100% | 98% |
 
-So they are wider than they need be, most of all with two or three vehicles, where Student's factor is 6.3 and 2.9 and p85 has 60 to 80 km/h. The count of vehicles is right at the median, and nine times in ten within 0.6 to 1.5.
+So they are wider than they need be, most of all with two or three vehicles, where Student's factor is 6.3 and 2.9 and p85 has 60 to 80 km/h. The count of vehicles is right at the median, and nine times in ten within 0.6 to 1.5, though [only for the few vehicles of these scenes](bugs/vehicles-was-less-exact-than-stated.md).
 From about 40 vehicles on it is the number of equal ones, which in a queue was down to a quarter of the true count. Two of the scenes have the roads of those that were tuned on, with other traffic.
 
 ## Where they are counted

@@ -57,6 +57,30 @@ func TestSamplingIntervalsHoldAboutNineTimesInTenAndVehiclesAreCounted(t *testin
 	}
 }
 
+// The ranges are those that the API's reference states.
+func TestVehiclesThatReportAlikeAreCountedWithinTheStatedRangeNineTimesInTen(t *testing.T) {
+	const trials = 4000
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, n := range []int{5, 10, 20, 30, 45, 60, 100, 300, 1000} {
+		least, most, within := 0.5, 2.0, 0
+		if n <= 30 {
+			least, most = 0.6, 1.5
+		}
+		for range trials {
+			var cohorts reading.Cohorts
+			for range n {
+				cohorts[reading.CohortOf(random.Uint64())-1].Add(reading.Moments{Count: 4, Sum: 4000, Squares: 4e6})
+			}
+			if ratio := float64(samplingOf(&cohorts, uint64(4*n), reading.ByTime).Vehicles) / float64(n); least <= ratio && ratio <= most {
+				within++
+			}
+		}
+		if 10*within < 9*trials {
+			t.Errorf("%d vehicles are counted within %v to %v times that in %d of %d samples", n, least, most, within, trials)
+		}
+	}
+}
+
 func TestOneVehiclesWeightGivesNoInterval(t *testing.T) {
 	moving, standing := slices.Repeat([]reading.Speed{900}, 50), make([]reading.Speed, 50)
 	for name, vehicles := range map[string][][]reading.Speed{"alone": {moving}, "beside one that stands": {moving, standing}, "standing": {standing}} {
