@@ -264,6 +264,12 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A gateway that had been cut off revived a jam that had ended](a-cut-off-gateway-revived-a-jam.md)
 - [A merger that was cut off from the coordinators defeated a mask](a-cut-off-merger-defeated-a-mask.md)
 - [One delayed reading turned a standing queue to another direction](a-delayed-reading-turned-a-queue.md)
+- [An outage left the seconds that a late feed had lost unmarked](an-outage-left-a-late-feeds-seconds-unmarked.md)
+- [A segment near another group's cells averaged an outage away](a-segment-averaged-an-outage-away.md)
+- [A dead source ended an alert for speeding](a-dead-source-ended-an-alert.md)
+- [A token could hide the death of another token's source](a-token-hid-the-death-of-anothers-source.md)
+- [A mask had two meanings](a-mask-had-two-meanings.md)
+- [`vehicles` was less exact than the reference stated](vehicles-was-less-exact-than-stated.md)
 - [A dead source looks like an empty road](a-dead-source-looks-like-an-empty-road.md) **A limit.**
 - [A Kafka source that fell behind kept its lease](a-source-that-fell-behind-kept-its-lease.md)
 - [A GTFS bridge whose output was not read kept its lease](a-blocked-bridge-kept-its-lease.md)
