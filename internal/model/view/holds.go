@@ -93,6 +93,9 @@ func (v *View) KeptFrom(retained reading.Second) reading.Second {
 func (v *View) EndOfStop(from reading.Second) reading.Second {
 	end := NoHold
 	for _, g := range v.Groups {
+		if g.Retired && len(g.Members) == 0 && g.First <= from { // It has had no frame since its row began.
+			continue
+		}
 		own := from
 		for outage := range g.Frameless {
 			if outage.From <= own && own <= outage.Through {

@@ -31,3 +31,13 @@ func TestARetiredGroupDoesNotHoldUpARaise(t *testing.T) {
 		t.Errorf("it holds from %d, but not for %v", from, lacking)
 	}
 }
+
+func TestARetiredGroupDoesNotHideAStop(t *testing.T) {
+	v := View{Groups: map[city.StationID]Group{
+		0: {Epochs: []epoch.Epoch{{First: 10, End: 9000, Record: epoch.Link{Second: 99}, Closed: true}, {First: 9000}}},
+		9: {Retired: true, First: 150, Epochs: []epoch.Epoch{{First: 150, Closed: true}}},
+	}}
+	if early, late := v.EndOfStop(120), v.EndOfStop(200); early != 120 || late != 9000 {
+		t.Errorf("the stop ends at %d before the group has retired, and at %d after that", early, late)
+	}
+}
