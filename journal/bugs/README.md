@@ -5,6 +5,11 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Lost data
 
+- [A writer told another group of a copy that only it had](a-writer-vouched-for-a-copy-that-only-it-had.md)
+- [A station was healthy without being a whole copy](a-station-was-healthy-without-a-whole-copy.md)
+- [An error of the disk was taken for damaged contents](a-read-error-was-taken-for-damage.md)
+- [Disks that were given up were not taken back, though nothing spoke against it](found-disks-were-not-taken-back.md)
+- [Disks that were given up are not taken back once a reading has been sent again](found-disks-are-not-taken-back-after-a-resend.md) **Open.**
 - [After an upgrade, a stale note takes a later jam for its own](a-stale-note-takes-a-later-jam.md)
 - [A queue's true speeds passed for another unit](a-queue-passed-for-another-unit.md)
 - [A merger that had not heard of an added grace left its readings out of history](an-old-view-left-an-added-grace-out-of-history.md)
@@ -176,6 +181,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Wrong answer
 
+- [A reading that is taken again after a give-up can be in the archive twice](a-reading-that-is-taken-again-is-archived-twice.md) **Open.**
 - [A new owner of the alerts ended one on a segment of a newer map](a-new-owner-ended-a-segments-alert.md)
 - [After a gateway lost the coordinators, a webhook's last post was a false "firing"](a-late-alert-was-the-last-word.md)
 - [A day that was expiring showed files that had been replaced](an-expiring-day-showed-replaced-files.md)
@@ -371,6 +377,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Crash
 
+- [After a surge of late readings each new writer ran out of memory](a-new-writer-ran-out-of-memory.md)
 - [A merger that was cut off from the stations outgrew its memory limit](a-cut-off-merger-outgrew-its-memory.md)
 - [An older program started on folders that it could not read properly](an-older-program-took-newer-folders.md)
 - [Renaming a large query killed the coordinators, and they could not start again](changes-kill-coordinators.md)
@@ -455,6 +462,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Hang
 
+- [Disks filled while no coordinator led, and the group never saved again](disks-filled-while-no-coordinator-led.md)
 - [A group whose disks had all filled never saved again](full-disks-stopped-a-group-for-good.md)
 - [A replaced coordinator that ran again kept nodes from the leader](a-replaced-coordinator-kept-the-nodes.md)
 - [A subscription that was left deadlocked a later call in Python](a-subscription-that-was-left-deadlocked-python.md)
@@ -520,7 +528,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A new layout suspended every query of a merger that was 60% full](a-new-layout-suspended-every-query.md)
 - [A new leader could not choose between two stations' clocks](a-new-leader-cannot-choose-between-two-clocks.md) **A limit.**
 - [A young cluster's questions waited for a store that hung](a-young-clusters-questions-waited-for-the-store.md)
-- [Clocks that leap and come back stop the saving for as long as the leap](clocks-that-leap-stop-the-saving.md) **A limit.**
+- [Clocks that leap and come back stop the saving for as long as the leap](clocks-that-leap-stop-the-saving.md) **Open.**
 - [Stations whose slow clocks are put right stay slow until the centre's are](stations-stay-slow-with-the-centre.md) **A limit.**
 - [A false leap that the senders shared was followed](a-leap-that-senders-shared-was-followed.md)
 - [Stations whose clocks were put right in turn kept each other slow while no coordinator led](stations-put-right-in-turn-kept-each-other-slow.md)
@@ -589,6 +597,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Misleading output
 
+- [The seconds that a leap of all clocks skipped are answered as `empty`](seconds-that-a-leap-skipped-are-empty.md) **Open.**
 - [A coordinator that had just stopped could not be moved](a-coordinator-that-had-just-stopped-could-not-be-moved.md)
 - [A restarted merger was healthy before it had caught up](a-merger-was-healthy-before-it-had-caught-up.md)
 - [A node that was long dead could not be forgotten just after a change of leader](a-dead-node-could-not-be-forgotten-under-a-new-leader.md)
@@ -630,6 +639,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Other broken promises
 
+- [A retired group held up every later raise of `late_s`](a-retired-group-held-up-every-raise.md)
+- [A raise of `late_s` made expired readings `unknown`](a-raise-made-expired-readings-unknown.md)
 - [The first episode of a long outage was posted among later ones](the-first-episode-of-an-outage-lost-its-turn.md)
 - [A removed history got its last bins back](late-bins-brought-a-removed-history-back.md)
 - [Seats move after all stations are healthy](seats-move-after-all-are-healthy.md) **A limit.**
