@@ -105,3 +105,16 @@ func TestRulesThatComeToMatchTooManyQueriesKeepNoStatesForThem(t *testing.T) {
 	w.Run(time.Minute)
 	w.expect("NoData resolved")
 }
+
+// BenchmarkALargeTable judges a table of 4,000 segments for each of 20 rules. Run it with -cpu 1,4.
+func BenchmarkALargeTable(b *testing.B) {
+	m := newMotorwayOf(b, 4000)
+	m.start()
+	for i := range 20 {
+		m.watchAll(fmt.Sprint("jam-", i), "")
+	}
+	m.Run(time.Minute)
+	for b.Loop() {
+		m.Run(refreshS * s)
+	}
+}
