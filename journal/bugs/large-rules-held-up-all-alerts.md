@@ -17,6 +17,6 @@ Fixed. A hang.
 
 **Rejected.** A limit on matches for each second, which would refuse rules that are allowed today. Calling a gateway unhealthy when large rules only lag: all gateways would leave their load balancer together.
 
-**Cost.** A segment that has an episode is judged twice. A rule that does not fit still follows its queries, at about 100 bytes each.
+**Cost.** Judging on several cores takes about a quarter more CPU. With shares of 1,024 segments it took twice as much, since each goroutine unpacked a whole piece of 4,096. A segment that has an episode is judged twice. A rule that does not fit still follows its queries, at about 100 bytes each.
 
 **Test.** internal/gateway/alert/ruler/turns_test.go, `TestAGatewayWhoseRulerHasStoppedIsNotHealthyAndOffersItsDuties`.

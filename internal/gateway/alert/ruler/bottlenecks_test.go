@@ -42,7 +42,7 @@ func newMotorway(t testing.TB) *motorway { return newMotorwayOf(t, motorwaySegme
 func newMotorwayOf(t testing.TB, segments int) *motorway {
 	var all []api.Street
 	for i := range segments {
-		x, y := float64(i%100), 0.001*float64(i/100)
+		x, y := float64(i%100), 0.0005*float64(i/100)
 		line := [][2]float64{{0.004 * x, y}, {0.004 * (x + 1), y}}
 		all = append(all, api.Street{
 			ID: fmt.Sprintf("m%02d", i), Geometry: api.StreetLine{Type: "LineString", Coordinates: line}, Properties: api.StreetProperties{Name: "A 1", Kind: "motorway", OneWay: true, LimitMPS: 25},
@@ -65,8 +65,15 @@ func (m *motorway) answer() {
 	if m.Second()%refreshS != 0 {
 		return
 	}
+	for index := 0; index*table.PieceSegments < m.on.Segments(); index++ {
+		m.answerPiece(index)
+	}
+}
+
+// answerPiece gives every piece the same traffic.
+func (m *motorway) answerPiece(index int) {
 	var p table.Piece
-	p.Reset(table.Header{Window: table.Window{Query: 1, End: m.Second(), Version: m.on.Version(), Segments: m.on.Segments()}}, nil, 1, 1)
+	p.Reset(table.Header{Window: table.Window{Query: 1, End: m.Second(), Version: m.on.Version(), Segments: m.on.Segments()}, Index: index}, nil, 1, 1)
 	rowOf := func(speed reading.Speed) *table.Row {
 		a := answer.Answer{Observed: m.observed(), Count: 1000, Mean: answer.Mean(speed) * 10, Values: []answer.Value{{Speed: speed, Low: speed, High: speed}}}
 		a.Flow = answer.Flow{Newest: a.Mean, Fleet: answer.Fleet{Others: 900, MeanAside: a.Mean, Sampling: answer.Sampling{Vehicles: 30}}}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/model/table"
 	"github.com/gridline/gridline/internal/quantile/parallel"
 	"github.com/gridline/gridline/internal/roads"
 )
@@ -57,8 +58,8 @@ func (r *Ruler) measureLag() {
 	r.turns.lagMS.Store(lagMS)
 }
 
-// segmentsPerSift are worth a goroutine.
-const segmentsPerSift = 1024
+// segmentsPerSift is as many as a piece of a table has, since each goroutine unpacks the pieces that it reads.
+const segmentsPerSift = table.PieceSegments
 
 // sift judges, on several cores, the segments of a table that have no match and get none. It counts them, and returns the others in order.
 func (w *rule) sift(n *watchedNetwork, whole *gateway.Event) []roads.Segment {

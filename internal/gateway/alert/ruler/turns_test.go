@@ -77,7 +77,7 @@ func TestALargeTableIsJudgedAlikeOnOneCoreAndOnMany(t *testing.T) {
 		h := m.start()
 		m.giveAlertsTo(h)
 		m.watchAll("jam", "")
-		m.drive(strings.Repeat("#_?"+strings.Repeat(".", 247), 12), 30*s)
+		m.drive(strings.Repeat("#_?"+strings.Repeat(".", 997), 4), 30*s)
 		a, _ := h.ruler.Alert("jam")
 		m.drive("", 30*s)
 		if a.Matches.Firing != 12 || a.Matches.NoData != 12 || a.Matches.Normal != 3*segmentsPerSift-36 {
@@ -106,9 +106,10 @@ func TestRulesThatComeToMatchTooManyQueriesKeepNoStatesForThem(t *testing.T) {
 	w.expect("NoData resolved")
 }
 
-// BenchmarkALargeTable judges a table of 4,000 segments for each of 20 rules. Run it with -cpu 1,4.
+// BenchmarkALargeTable judges a table of 40,000 segments for each of 20 rules. Run it with -cpu 1,4.
 func BenchmarkALargeTable(b *testing.B) {
-	m := newMotorwayOf(b, 4000)
+	m := newMotorwayOf(b, 10*segmentsPerSift)
+	m.drive(strings.Repeat(".", segmentsPerSift), 0)
 	m.start()
 	for i := range 20 {
 		m.watchAll(fmt.Sprint("jam-", i), "")
