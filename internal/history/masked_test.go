@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -111,5 +113,19 @@ func TestAMaskHidesABackfilledBinButNotAnImportedOne(t *testing.T) {
 		if a := f.ask(api.HistoryRequest{FromMS: start.Millis(), ToMS: (start + binS).Millis()})[0][0]; a.Status != want {
 			t.Errorf("with imported_ms %d: %+v", importedMS, a)
 		}
+	}
+}
+
+// The query lies in the west, and the masked group has only ever had the shard in the east.
+func TestAMaskLeavesTheHistoryOfOtherGroupsRoadsComplete(t *testing.T) {
+	known.Bug(t, "a-mask-hides-every-groups-history")
+	f := newFixture(t)
+	start := reading.SecondOf(saturday.UnixMilli())
+	c, err := city.New(city.File{BBox: []float64{0, 0, 0.1, 0.1}, Stations: []city.Station{{ID: 0, Lon: 0.01, Lat: 0.05}, {ID: 1, Lon: 0.02, Lat: 0.05}, {ID: 2, Lon: 0.09, Lat: 0.05}}})
+	f.check(err)
+	f.queries[0].Area = [][][]grid.Point{{{{X: 0, Y: 0}, {X: 1000, Y: 0}, {X: 1000, Y: 1000}}}}
+	f.Masked = MaskedIn(&view.View{City: c, Groups: map[city.StationID]view.Group{2: {Masks: view.Masks{Spans: []view.SecondRange{{From: start, Through: start}}}}}})
+	if a := f.ask(api.HistoryRequest{FromMS: start.Millis(), ToMS: (start + binS).Millis()})[0][0]; a.Status == answer.Incomplete {
+		t.Errorf("it is %+v", a)
 	}
 }

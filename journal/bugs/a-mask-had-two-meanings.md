@@ -15,7 +15,7 @@ Fixed. A wrong answer after a theft, and needless `incomplete` rows.
 **Fix.** A mask hides the readings that arrived at its group in its seconds. `Block.Masked` applies that for networks and the archive. History leaves out a bin if any of its rows arrived in a masked second, and the gateway counts a query's wait.
 The seconds of a move between clusters, which were kept with the masks, still go by the readings' own. `ban` now advises the theft less `retention_s` and `late_s`, which is how long frames are kept.
 
-**Cost.** A mask makes up to `late_s` more of history and the archive `incomplete`, before its first second. That holds for the masks that exist already. History's bins do not say which groups they needed, so there a mask still hides every group's.
+**Cost.** A mask makes up to `late_s` more of history and the archive `incomplete`, before its first second. That holds for the masks that exist already. History's bins do not say which groups they needed, so there [a mask still hides every group's](a-mask-hides-every-groups-history.md).
 
 **Test.** `TestAMaskHidesWhatArrivedAtItsGroupInItsSecondsAndNothingElse` in internal/model/past, `TestAMaskHidesTheLateReadingsThatArrivedInItsSeconds` in internal/history, `TestALostFileOrAMaskMakesJustTheStepsIncompleteWhoseReadingsItMayHide` in history/ask,
 and `TestAMergerThatHasNotHeardOfAMaskIsNotBelievedAboutTheLateReadingsOfItsSeconds` in internal/gateway.
