@@ -30,6 +30,7 @@ A mark can reach a sealed second only through a frame of its `late_s`: after tha
 ## Cost
 
 - A log entry of about 20 bytes each second, for a group with late readings. A group without any logs nothing.
+- Mergers of several territories send each other what was shed in 0.7 µs an entry, where it took 0.4, since an entry now has two forms (three runs each, on a busy machine).
 - Frames differ, so this begins with cluster version 10, at a hand-over of each group.
 - `observed` can be far too low: an outage of 3 s marks the whole lag, although it lost 3 s of readings, or none if senders resend. If the last attended second was not sealed, the lag counts twice in a long window.
 - A second that is marked also keeps a restarted merger from copying that query's window from its partner, as shed late readings do.

@@ -13,4 +13,5 @@ A dead source and a silent station did the same to history.
 
 **Cost.** It is in that entry. Seconds that 0.10.0 has stored stay unmarked, and so do those before `upgrade finalize`.
 
-**Test.** `TestNoAnswerCallsTheSecondsThatALateFeedHasLostAnEmptyRoad` in the simulation holds six kinds of answer against the senders' record, through seven faults. O1 and O2 of review/cutoffs do that on real processes.
+**Test.** `TestNoAnswerCallsTheSecondsThatALateFeedHasLostAnEmptyRoad` in the simulation holds six kinds of answer against the senders' record, through seven faults. O1 and O2 of review/cutoffs do that on real processes:
+through four outages, 0.10.0 broke O1 in 87 of 11,247 answers that lacked readings, and the mended program in none of 10,977.
