@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/gridline/gridline/internal/model/answer"
@@ -24,12 +25,27 @@ func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, 
 	return cmp.Or(err, failure)
 }
 
+// floored returns the queries as the Floor binds them.
+func (h *History) floored(queries []*view.Query) []*view.Query {
+	queries = slices.Clone(queries)
+	for i, q := range queries {
+		spec := q.Spec
+		spec.RaiseToFloor(h.Floor)
+		if spec.MinCount != q.MinCount || spec.Floored != q.Floored {
+			queries[i] = new(*q)
+			queries[i].Spec = spec
+		}
+	}
+	return queries
+}
+
 // answerAtBestCutoffs is Answer without the field Suspended.
 //
 // A step may lack only additions that should have arrived after its end. It is then complete as of an earlier cut-off: the start of
 // the first addition that it lacks. If the request allows partial answers, such a step is read again with that cut-off, so that one
 // lost addition does not hide its whole bin.
 func (h *History) answerAtBestCutoffs(ctx context.Context, queries []*view.Query, p *Period, emit func(*Answer)) error {
+	queries = h.floored(queries)
 	var mu sync.Mutex
 	again, putOff := *p, map[place]bool{}
 	again.earlier = map[int]reading.Second{}

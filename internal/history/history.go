@@ -53,6 +53,7 @@ type History struct {
 
 	MaxBytes int             // that one call of Answer or ImportBatch may take; 0 for no limit
 	Standing map[uint64]bool // the first generations of the queries that exist, whose bins go only when they expire
+	Floor    uint64          // an answer over fewer readings is withheld, whatever its query says
 	Masked   Masked          // rows that arrived in these seconds are left out of answers, but stay in the store, since a mask can be lifted
 	Moved    Masked          // bins of these seconds are left out too, since two clusters may have shared their readings
 

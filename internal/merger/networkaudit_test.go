@@ -130,7 +130,8 @@ func (a *tableAudit) addVersion(near []api.Street, far int) view.NetworkVersion 
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	c := &checkedMap{m, checker.NewRoads(near, accuracyM, false), m.Reach(&w.view.City.Grid), map[checker.RoadMatch]int{}, map[reading.Reading]checker.RoadMatch{}}
+	reach, _ := m.Reach(nil, &w.view.City.Grid)
+	c := &checkedMap{m, checker.NewRoads(near, accuracyM, false), reach, map[checker.RoadMatch]int{}, map[reading.Reading]checker.RoadMatch{}}
 	for s := range m.Segments() {
 		street, backward := m.Street(roads.Segment(s))
 		c.segments[checker.RoadMatch{Street: street, Backward: backward}] = s

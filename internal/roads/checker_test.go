@@ -180,7 +180,7 @@ func TestAReadingLiesInACellWithinItsSegmentsReach(t *testing.T) {
 			readings[i] = randomReading(rng, features, n.ReachM())
 		}
 		g := gridAround(t, readings, oneOf(rng, 50.0, 250))
-		reach := m.Reach(g)
+		reach, _ := m.Reach(nil, g)
 		for _, r := range readings {
 			segment, matched := n.Match(r.Position, r.Speed, r.Attributes.Heading()).Segment()
 			cell, _, _ := g.Locate(r.Position)

@@ -1,6 +1,7 @@
 package roads
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/bits"
@@ -68,9 +69,11 @@ func (x *index) around(from, to grid.Point, radius int64) (b block) {
 }
 
 // addTiles makes room for the squares of the blocks.
-func (x *index) addTiles(blocks []block) error {
+func (x *index) addTiles(meter Meter, blocks []block) error {
+	const tileBytes = 4*perTile + 96 // its starts, its entry in a map that grows, and its key while the keys are sorted
 	x.tiles = map[tileKey]uint32{}
 	for _, b := range blocks {
+		before := len(x.tiles)
 		for row := b.south >> tileBits; row <= b.north>>tileBits; row++ {
 			for column := b.west >> tileBits; column <= b.east>>tileBits; column++ {
 				x.tiles[keyOf(column, row)] = 0
@@ -78,6 +81,12 @@ func (x *index) addTiles(blocks []block) error {
 		}
 		if len(x.tiles) > maxTiles {
 			return fmt.Errorf("the streets are scattered over more than %d squares of about 700 m; divide the map", maxTiles)
+		}
+		if len(x.tiles) == before {
+			continue
+		}
+		if err := meter.Take(tileBytes * (len(x.tiles) - before)); err != nil {
+			return err
 		}
 	}
 	for i, key := range slices.Sorted(maps.Keys(x.tiles)) {
@@ -89,8 +98,8 @@ func (x *index) addTiles(blocks []block) error {
 
 // fill builds the lists, by a counting sort: it lists each piece in those squares of its block that it can reach. blocks[i] is the block
 // around pieces[i].
-func (x *index) fill(pieces []piece, blocks []block, r *rule) error {
-	if err := x.addTiles(blocks); err != nil {
+func (x *index) fill(meter Meter, pieces []piece, blocks []block, r *rule) error {
+	if err := x.addTiles(meter, blocks); err != nil {
 		return err
 	}
 	// Each start first counts its square's pieces, is then moved to the list's end, and comes back as the list is filled.
@@ -103,12 +112,15 @@ func (x *index) fill(pieces []piece, blocks []block, r *rule) error {
 				crowded = fmt.Errorf("more than %d pieces of street are near longitude %.3f, latitude %.3f; remove repeated streets there, or simplify their lines", maxNear, lon, lat)
 			}
 		})
-		if crowded != nil {
-			return crowded
+		if err := cmp.Or(crowded, meter.poll(i)); err != nil {
+			return err
 		}
 	}
 	for i := 1; i < len(x.starts); i++ {
 		x.starts[i] += x.starts[i-1]
+	}
+	if err := meter.Take(4 * int(x.starts[len(x.starts)-1])); err != nil {
+		return err
 	}
 	x.near = make([]uint32, x.starts[len(x.starts)-1]+2*lanes)
 	for i := len(pieces) - 1; i >= 0; i-- {
@@ -116,6 +128,9 @@ func (x *index) fill(pieces []piece, blocks []block, r *rule) error {
 			x.starts[square]--
 			x.near[x.starts[square]] = uint32(i)
 		})
+		if err := meter.poll(i); err != nil {
+			return err
+		}
 	}
 	return nil
 }

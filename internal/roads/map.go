@@ -55,17 +55,29 @@ func (m *Map) Version() string { return m.file.Version }
 func (m *Map) Options() Options { return m.file.Options }
 
 // Matcher makes the network, which takes about 5 s for a million segments.
-func (m *Map) Matcher() (*Network, error) { return New(m.Streets(), m.file.Options) }
+func (m *Map) Matcher(meter Meter) (*Network, error) {
+	if err := meter.Take(copiedStreetBytes*m.StreetCount() + copiedVertexBytes*len(m.file.X) + copiedIDBytes*len(m.text)); err != nil {
+		return nil, err
+	}
+	return newNetwork(meter, m.Streets(), m.file.Options)
+}
+
+// What indexing takes for each street, vertex and byte of an id, besides the index itself.
+const copiedStreetBytes, copiedVertexBytes, copiedIDBytes = int(unsafe.Sizeof(api.Street{})) + 64, 24, 4
 
 // MatcherOf makes the network of the streets whose forward segments pass a test, or returns nil if none does. It also returns the map's
 // number for each segment of the new network. A match depends only on the streets within reach, so a reading that is near none of the
 // streets left out gets the same match as from Matcher.
-func (m *Map) MatcherOf(test func(Segment) bool) (_ *Network, segments []Segment, _ error) {
+func (m *Map) MatcherOf(meter Meter, test func(Segment) bool) (_ *Network, segments []Segment, _ error) {
 	var some []api.Street
 	for s := range Segment(m.Segments()) {
 		switch {
 		case !m.Backward(s) && test(s):
-			some, segments = append(some, m.StreetAt(int(m.streetOf[s]))), append(segments, s)
+			street := m.streetOf[s]
+			if err := meter.Take(2*(copiedStreetBytes+copiedVertexBytes*m.Vertices(s)) + copiedIDBytes*len(m.streetID(int(street)))); err != nil { // The lists grow.
+				return nil, nil, err
+			}
+			some, segments = append(some, m.StreetAt(int(street))), append(segments, s)
 		case m.Backward(s) && len(segments) > 0 && segments[len(segments)-1] == s-1:
 			segments = append(segments, s)
 		}
@@ -73,7 +85,7 @@ func (m *Map) MatcherOf(test func(Segment) bool) (_ *Network, segments []Segment
 	if len(some) == 0 {
 		return nil, nil, nil
 	}
-	n, err := New(some, m.file.Options)
+	n, err := newNetwork(meter, some, m.file.Options)
 	return n, segments, err
 }
 
@@ -81,7 +93,7 @@ func (m *Map) MatcherOf(test func(Segment) bool) (_ *Network, segments []Segment
 func (m *Map) Bytes() int {
 	const perStreet, perSegment = 64, 32
 	f := &m.file
-	return 2*(2*len(f.IDs.Text)+len(f.Words.Text)+4*len(f.Words.Offsets)) + perStreet*len(f.Kinds) + perSegment*m.Segments() + 20*len(f.X) + 8*len(f.Ways) + len(f.Options.Credit)
+	return 2*(2*len(f.IDs.Text)+len(f.Words.Text)+4*len(f.Words.Offsets)) + perStreet*len(f.Kinds) + perSegment*m.Segments() + 24*len(f.X) + 8*len(f.Ways) + len(f.Options.Credit)
 }
 
 // Streets returns the streets in order of id, with their numbers as the rule rounds them.
@@ -123,18 +135,26 @@ func (m *Map) Backward(s Segment) bool { return s > 0 && m.streetOf[s-1] == m.st
 
 // Line yields the vertices of a segment's line, as its traffic goes.
 func (m *Map) Line(s Segment) iter.Seq[grid.Point] {
-	first, end := m.file.Lines[m.streetOf[s]], m.file.Lines[m.streetOf[s]+1]
 	return func(yield func(grid.Point) bool) {
-		for i := range end - first {
-			vertex := first + i
-			if m.Backward(s) {
-				vertex = end - 1 - i
-			}
-			if !yield(m.file.point(vertex)) {
+		for i := range m.Vertices(s) {
+			if !yield(m.file.point(m.vertex(s, i))) {
 				return
 			}
 		}
 	}
+}
+
+// vertex returns the number in the map of a segment's ith vertex, as its traffic goes.
+func (m *Map) vertex(s Segment, i int) uint32 {
+	if m.Backward(s) {
+		return m.file.Lines[m.streetOf[s]+1] - 1 - uint32(i)
+	}
+	return m.file.Lines[m.streetOf[s]] + uint32(i)
+}
+
+// Vertices is how many vertices a segment's line has.
+func (m *Map) Vertices(s Segment) int {
+	return int(m.file.Lines[m.streetOf[s]+1] - m.file.Lines[m.streetOf[s]])
 }
 
 // Ways returns the ids of the ways of OpenStreetMap that a segment's street is part of.

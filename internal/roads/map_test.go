@@ -31,7 +31,7 @@ func TestAMapsFileGivesTheSameNetworkAndTheSameSegments(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if again, err := m.Matcher(); err != nil || !reflect.DeepEqual(again, network) || m.Version() != network.Version() {
+	if again, err := m.Matcher(nil); err != nil || !reflect.DeepEqual(again, network) || m.Version() != network.Version() {
 		t.Errorf("the file gives another network: %v", err)
 	}
 	for _, classes := range [][]string{nil, {"truck"}, {"bus"}, {"bus", "truck"}, {"bus", "car"}} {

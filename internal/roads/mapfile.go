@@ -78,7 +78,12 @@ func (t *texts) mapped(f func(string) string) texts {
 
 // NewMap checks some streets as New does, and returns their map beside the network.
 func NewMap(features []api.Street, o Options) (*Map, *Network, error) {
-	n, err := New(features, o)
+	return NewMapWithin(nil, features, o)
+}
+
+// NewMapWithin is NewMap with a meter for the index. The rest takes memory in proportion to the streets.
+func NewMapWithin(meter Meter, features []api.Street, o Options) (*Map, *Network, error) {
+	n, err := newNetwork(meter, features, o)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -33,8 +33,13 @@ type Network struct {
 }
 
 // New makes a network. The order of the streets does not matter. Its errors name a street by its place in the list, as features[i].
-func New(features []api.Street, o Options) (*Network, error) {
+func New(features []api.Street, o Options) (*Network, error) { return newNetwork(nil, features, o) }
+
+func newNetwork(meter Meter, features []api.Street, o Options) (*Network, error) {
 	size, err := measure(features, o)
+	if err == nil {
+		err = meter.Take(size.pieces * int(unsafe.Sizeof(piece{})+unsafe.Sizeof(block{})))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +47,7 @@ func New(features []api.Street, o Options) (*Network, error) {
 	n := &Network{rule: newRule(o.accuracyCM()), index: index{columnBits: columnBitsFor(size.widestScale)}, names: newNames(byID)}
 	blocks, err := n.addPieces(byID, size.pieces, o.LeftHand)
 	if err == nil {
-		err = n.fill(n.pieces, blocks, &n.rule)
+		err = n.fill(meter, n.pieces, blocks, &n.rule)
 	}
 	if err != nil {
 		return nil, err

@@ -13,7 +13,11 @@ type Reach struct {
 }
 
 // Reach returns the cells within Network.ReachM of each segment, and a few that are slightly farther.
-func (m *Map) Reach(g *grid.Grid) *Reach {
+func (m *Map) Reach(meter Meter, g *grid.Grid) (*Reach, error) {
+	const cellBytes = 12 // in a list that grows, and in its copy
+	if err := meter.Take(4 * m.Segments()); err != nil {
+		return nil, err
+	}
 	rule := newRule(m.file.Options.accuracyCM())
 	radius := rule.radius()
 	r := &Reach{starts: make([]uint32, 1, m.Segments()+1)}
@@ -25,16 +29,23 @@ func (m *Map) Reach(g *grid.Grid) *Reach {
 			for v := m.file.Lines[street] + 1; v < m.file.Lines[street+1]; v++ {
 				for from, to := range cutEdge(m.file.point(v-1), m.file.point(v)) {
 					cells = appendCellsNear(cells, g, from, to, radius)
+					if len(cells) > 2*g.Cells() { // A line may pass the same cells again and again.
+						slices.Sort(cells)
+						cells = slices.Compact(cells)
+					}
 				}
 			}
 			slices.Sort(cells)
 			cells = slices.Compact(cells)
 		}
+		if err := meter.Take(cellBytes * len(cells)); err != nil {
+			return nil, err
+		}
 		r.cells = append(r.cells, cells...)
 		r.starts = append(r.starts, uint32(len(r.cells)))
 	}
 	r.cells = slices.Clone(r.cells)
-	return r
+	return r, nil
 }
 
 // appendCellsNear appends the cells that meet the box around a piece, unless they lie wholly beyond the radius on one side of its line.

@@ -24,6 +24,9 @@ func Distance(a, b Point) float64 { return math.Hypot(offset(a, b)) }
 // Bearing is the direction from a to b, from 0 to 360 degrees clockwise from north.
 func Bearing(a, b Point) float64 { return math.Mod(math.Atan2(offset(a, b))*180/math.Pi+360, 360) }
 
+// CrossingM is how far apart two streets may end and still be said to meet, if other roads join them, as a roundabout does.
+const CrossingM = 60
+
 // Turn is the angle between two bearings, from 0 to 180 degrees.
 func Turn(from, to float64) float64 { return math.Abs(math.Remainder(to-from, 360)) }
 

@@ -181,6 +181,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Wrong answer
 
+- ["1st Ave" was taken for 21st Avenue, and streets at a roundabout did not meet](a-routes-end-was-taken-for-another-street.md)
+- [A `via` caused a detour, or no route](a-via-caused-a-detour-or-no-route.md)
 - [A reading that is taken again after a give-up can be in the archive twice](a-reading-that-is-taken-again-is-archived-twice.md) **Open.**
 - [A new owner of the alerts ended one on a segment of a newer map](a-new-owner-ended-a-segments-alert.md)
 - [After a gateway lost the coordinators, a webhook's last post was a false "firing"](a-late-alert-was-the-last-word.md)
@@ -378,6 +380,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Crash
 
+- [A small map of long streets took a gateway past its memory](a-maps-index-was-reserved-by-its-vertices.md)
+- [A map with repeated or shared vertices stopped all alerts, and a route on it killed a gateway](a-degenerate-map-stopped-alerts-and-killed-gateways.md)
 - [After a surge of late readings each new writer ran out of memory](a-new-writer-ran-out-of-memory.md)
 - [A merger that was cut off from the stations outgrew its memory limit](a-cut-off-merger-outgrew-its-memory.md)
 - [An older program started on folders that it could not read properly](an-older-program-took-newer-folders.md)
@@ -410,6 +414,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Security
 
+- [A rule told a usual speed that the privacy floor withholds](a-rule-told-a-speed-below-the-floor.md)
 - [A stolen former member can forge frames from before an upgrade](frames-from-before-an-upgrade-have-no-chain.md)
 - [A stolen member could stop an honest station with a malformed log entry](a-malformed-entry-stops-a-station.md)
 - [A stolen member could stop its group for good, and have the future made void](a-stolen-member-sealed-far-ahead.md)

@@ -95,7 +95,13 @@ func (h *questionHandlers) askAboutPeriod(ctx context.Context, in api.Question, 
 	}
 	job := h.jobs.Start(h.history.ctx, principal.Name, func(jobCtx context.Context, progress func(float64)) (periodAnswers, error) {
 		defer h.releaseQuota(ctx)
+		working, done := context.WithCancel(context.Background()) // A job that is cancelled has its memory until it has stopped.
+		defer done()
+		held.holdUntil(working)
 		held.holdUntil(jobCtx)
+		if q.Segments != nil {
+			q.Segments.Meter = meterFor(context.WithValue(jobCtx, reservationKey{}, held), "body.segments", "matching readings to these segments").take
+		}
 		events, err := h.answerFromArchive(jobCtx, q, progress)
 		return periodAnswers{events, held}, err
 	})

@@ -27,9 +27,11 @@ type bottleneckHandlers struct {
 	backend *backend
 	history *historyHandlers
 
-	mu   sync.Mutex // so that requests which come together find one window's queues once
-	last recent[*gateway.Table, *slowTable]
+	last recent[*gateway.Table, func() *slowTable] // so that requests which come together find one window's queues once
 }
+
+// slowTurns is a semaphore for the cores that look for slow segments. Half of the cores are left to live answers.
+var slowTurns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
 // A slowTable is what one window has of queues. All requests share it.
 type slowTable struct {
@@ -108,29 +110,41 @@ func (h *bottleneckHandlers) newest(ctx context.Context, n *gateway.Network, cho
 		Covered: shareOf(len(segments)-found.lacking, len(segments)),
 	}
 	sure = sure[:min(len(sure), limit)]
+	meter := meterFor(ctx, "query.limit", "the bottlenecks' lines")
 	for i := range sure {
+		for _, s := range sure[i].Segments {
+			if err := meter.take(shownVertexBytes * n.Map.Vertices(s.Segment)); err != nil {
+				return list, err
+			}
+		}
 		list.Bottlenecks = append(list.Bottlenecks, n.Query.RoadsOf(n.Map).Describe(&sure[i]))
 	}
 	return list, h.date(ctx, n, sure, list.Bottlenecks)
 }
 
-// slowOf finds the queues among some segments in the newest window. Half of the cores are left to live answers.
+// slowOf finds the queues among some segments in the newest window. A request waits only for others that want the same.
 func (h *bottleneckHandlers) slowOf(n *gateway.Network, segments []roads.Segment) *slowTable {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	areAll := len(segments) == n.Map.Segments()
-	if last, kept := h.last.get(n.Newest.Table); areAll && kept {
-		return last
+	find := sync.OnceValue(func() *slowTable { return findSlow(n, segments) })
+	if len(segments) == n.Map.Segments() {
+		h.last.put(n.Newest.Table, find)
+		if first, kept := h.last.get(n.Newest.Table); kept {
+			return first()
+		}
 	}
+	return find()
+}
+
+func findSlow(n *gateway.Network, segments []roads.Segment) *slowTable {
 	parts := slices.Collect(slices.Chunk(segments, 8*table.PieceSegments))
 	slow, lacking := make([][]travel.Slow, len(parts)), make([]int, len(parts))
-	parallel.For(max(1, runtime.GOMAXPROCS(0)/2), len(parts), func(i int) { slow[i], lacking[i] = new(gateway.TrafficReader).Slow(&n.Newest, parts[i]) })
+	parallel.For(cap(slowTurns), len(parts), func(i int) {
+		slowTurns <- struct{}{}
+		defer func() { <-slowTurns }()
+		slow[i], lacking[i] = new(gateway.TrafficReader).Slow(&n.Newest, parts[i])
+	})
 	found := &slowTable{queues: n.Query.RoadsOf(n.Map).Queues(slices.Concat(slow...))}
 	for _, count := range lacking {
 		found.lacking += count
-	}
-	if areAll {
-		h.last.put(n.Newest.Table, found)
 	}
 	return found
 }

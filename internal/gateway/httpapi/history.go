@@ -163,6 +163,7 @@ func inTurn[T any](ctx context.Context, h *historyHandlers, t turn, f storeUse[T
 		kept, _, failure := h.Open()
 		if err = cmp.Or(err, failure); err == nil {
 			kept.MaxBytes, kept.Masked = t.memory, append(kept.Masked, unconfirmed...)
+			kept.Floor = h.backend.leastCount(ctx) // here, so that no reader can go round it
 			result, err = f(ctx, kept)
 		}
 		done <- err
@@ -221,7 +222,7 @@ func (h *historyHandlers) prepare(ctx context.Context, r *historyRequest) (_ []g
 	}
 	least := h.backend.leastCount(ctx)
 	for i := range queries {
-		queries[i].RaiseToFloor(least)
+		queries[i].RaiseToFloor(least) // The store applies the floor. What is shown beside an answer goes by this.
 	}
 	return queries, func(times *api.HistoryRequest) (*history.Period, error) {
 		period, err := h.periodOf(ctx, times, r.fields, nowMS)

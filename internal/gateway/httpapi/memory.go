@@ -83,6 +83,35 @@ func neverFits(ctx context.Context, bytes int) bool {
 	return counted && r.pool.share() > 0 && bytes > r.pool.share() && (!r.ofRoot() || bytes > *r.pool.queries)
 }
 
+// A workMeter reserves the memory of a request's work on a map as it grows. It ends the work if the request ends or can never fit.
+type workMeter struct {
+	ctx      context.Context
+	tooLarge func(megabytes int) error
+	bytes    int   // so far
+	err      error // why it ended the work
+}
+
+// take is a roads.Meter.
+func (m *workMeter) take(bytes int) error {
+	m.bytes += bytes
+	switch {
+	case m.ctx.Err() != nil:
+		m.err = m.ctx.Err()
+	case neverFits(m.ctx, m.bytes):
+		m.err = m.tooLarge(m.bytes >> 20)
+	default:
+		m.err = reserve(m.ctx, bytes)
+	}
+	return m.err
+}
+
+// meterFor returns the meter for some work, which its refusal names.
+func meterFor(ctx context.Context, field, work string) *workMeter {
+	return &workMeter{ctx: ctx, tooLarge: func(megabytes int) error {
+		return invalid(field, "%s would take over %d MB, which is more than this gateway has for one request", work, megabytes)
+	}}
+}
+
 func (r *reservation) ofRoot() bool { return r.principal.Token.Name == api.RootName }
 
 func (r *reservation) add(more int) error {

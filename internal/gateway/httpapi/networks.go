@@ -35,8 +35,8 @@ const (
 	mapReadTimeout = 10 * time.Minute
 	mapPoll        = 10 * time.Millisecond // how often a request looks whether a map has been loaded
 
-	// The approximate memory of each street and vertex while a map is checked.
-	checkedStreetBytes, checkedVertexBytes = 600, 120
+	// The approximate memory of each street and vertex while a map is checked, besides its index.
+	checkedStreetBytes, checkedVertexBytes = 600, 48
 )
 
 // networkHandlers put, show and delete road networks.
@@ -93,7 +93,8 @@ func (h *networkHandlers) put(ctx context.Context, in *mapRequest) (*putReply[ap
 	if err != nil {
 		return nil, err
 	}
-	body, leftHand, err := readMap(ctx, in)
+	meter := mapMeter(ctx)
+	body, leftHand, err := readMap(meter, in)
 	endTurn(ctx)
 	if err == nil {
 		err = h.backend.catchUpToWrite(ctx)
@@ -114,9 +115,9 @@ func (h *networkHandlers) put(ctx context.Context, in *mapRequest) (*putReply[ap
 	}
 	var m *roads.Map
 	var matcher *roads.Network
-	principal.RunExpensive(func() { m, matcher, err = roads.NewMap(body.Streets.Features, optionsOf(&body)) })
+	principal.RunExpensive(func() { m, matcher, err = roads.NewMapWithin(meter.take, body.Streets.Features, optionsOf(&body)) })
 	if err != nil {
-		return nil, invalid("body.streets", "%v", err)
+		return nil, cmp.Or(meter.err, invalid("body.streets", "%v", err))
 	}
 	put := networkPut(ctx, in.ID)
 	put.Version = view.NetworkVersion{
@@ -194,25 +195,29 @@ func cornersOf(features []api.Street) area.Area {
 	return area.Area{{{box.Min, box.Max}}}
 }
 
+// mapMeter returns the meter for reading and indexing a map.
+func mapMeter(ctx context.Context) *workMeter {
+	return &workMeter{ctx: ctx, tooLarge: func(megabytes int) error {
+		return mapTooLarge("checking it would take over %d MB, which is more than this gateway has for one request", megabytes)
+	}}
+}
+
 // readMap refuses a body at its first fault, or as soon as it is too large. An accuracy that is not given is 0, and a side is nil.
-func readMap(ctx context.Context, in *mapRequest) (body api.NetworkMap, leftHand *bool, _ error) {
+func readMap(meter *workMeter, in *mapRequest) (body api.NetworkMap, leftHand *bool, _ error) {
 	if in.size > maxMapBytes {
 		return body, leftHand, mapTooLarge("it has over %d bytes", maxMapBytes)
 	}
 	text := &io.LimitedReader{R: in.body, N: maxStreetBytes}
 	decoder := jsontext.NewDecoder(text)
-	vertices, memory := 0, 0
+	vertices := 0
 	add := func(s api.Street) error {
-		more := checkedStreetBytes + checkedVertexBytes*len(s.Geometry.Coordinates) + len(s.ID) + len(s.Properties.Name) + 8*len(s.Properties.OSMWayIDs)
+		more := checkedStreetBytes + checkedVertexBytes*len(s.Geometry.Coordinates) + len(s.ID) + len(s.Properties.Name) + len(s.Properties.From) + len(s.Properties.To) + 8*len(s.Properties.OSMWayIDs)
 		body.Streets.Features = append(body.Streets.Features, s)
-		text.N, vertices, memory = maxStreetBytes, vertices+len(s.Geometry.Coordinates)-1, memory+more
-		switch n := len(body.Streets.Features); {
-		case n > roads.MaxStreets || vertices > roads.MaxPieces || decoder.InputOffset() > maxMapBytes:
+		text.N, vertices = maxStreetBytes, vertices+len(s.Geometry.Coordinates)-1
+		if len(body.Streets.Features) > roads.MaxStreets || vertices > roads.MaxPieces || decoder.InputOffset() > maxMapBytes {
 			return mapTooLarge("it may have %d streets, %d straight pieces and %d bytes", roads.MaxStreets, roads.MaxPieces, maxMapBytes)
-		case neverFits(ctx, memory):
-			return mapTooLarge("checking its first %d streets would take %d MB, which is more than this gateway has for one request", n, memory>>20)
 		}
-		return reserve(ctx, more)
+		return meter.take(more)
 	}
 	body.Streets.Type = "FeatureCollection"
 	field := "body"

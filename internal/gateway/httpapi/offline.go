@@ -34,7 +34,7 @@ func Normalize(q *api.Query, c *city.City) error {
 // ReadMap reads and checks a network's map, and returns the version that it would get. A file is the whole truth about its
 // network, so settings that it leaves out are fixed, and not taken from the cluster.
 func ReadMap(text io.Reader) (m api.NetworkMap, version string, err error) {
-	m, leftHand, err := readMap(context.Background(), &mapRequest{body: text})
+	m, leftHand, err := readMap(mapMeter(context.Background()), &mapRequest{body: text})
 	if err != nil {
 		return m, "", inWords(err)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/gateway/alert/ruler"
 	"github.com/gridline/gridline/internal/gateway/alert/webhook"
 	"github.com/gridline/gridline/internal/history/store"
@@ -38,13 +39,16 @@ type rulerHost struct {
 	ruler *ruler.Ruler
 }
 
-func newRulerHost(ctx context.Context, b *backend, o Options, usual ruler.UsualReader) *rulerHost {
+func newRulerHost(ctx context.Context, b *backend, o Options, history *historyHandlers) *rulerHost {
 	h := &rulerHost{ctx: ctx, backend: b, webhooks: o.Webhooks, started: time.Now(), wake: make(chan struct{}, 1)}
 	config := ruler.Config{
-		Gateway: o.Name, Log: o.Log, Store: o.History, Usual: usual, LongOutbox: o.longOutbox,
+		Gateway: o.Name, Log: o.Log, Store: o.History, LongOutbox: o.longOutbox,
 		MatchesOf: h.matchesOf,
-		Ask:       h.askAgain,
-		Reach:     func(url string) error { return o.Webhooks.Reach(ctx, url) },
+		Usual: func(r *alert.Rule, hour time.Time) (map[string]float64, error) {
+			return history.usualSpeeds(h.onBehalfOf(r.Owner), &r.Rule, hour)
+		},
+		Ask:   h.askAgain,
+		Reach: func(url string) error { return o.Webhooks.Reach(ctx, url) },
 	}
 	if o.Dir != "" {
 		config.Shelf = shelf{store.Folder(filepath.Join(o.Dir, "outbox"))}
@@ -138,6 +142,14 @@ func (h *rulerHost) matchesOf(owner string) int {
 		return keyring.MostFollowed(owner)
 	}
 	return 0
+}
+
+// onBehalfOf returns the context in which history is read for a rule, whose webhook may be told no more than its owner.
+func (h *rulerHost) onBehalfOf(owner string) context.Context {
+	if keyring := h.keyring.Load(); owner == "" || keyring != nil && keyring.Administers(owner) {
+		return access.OnOwnBehalf(h.ctx)
+	}
+	return access.OnBehalfOfReader(h.ctx)
 }
 
 func (h *rulerHost) Gateway(f func(node.Now, *gateway.Gateway)) {

@@ -93,7 +93,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	handle := &compactor.Handle{Name: o.Name, Store: o.History, Log: o.Log, Gateway: b.Gateway, Env: storeEnv{b, &s.routes.memory}}
 	s.compactor = compactor.New(ctx, handle, cmp.Or(o.pace, compactor.UsualPace))
 	history := newHistoryHandlers(ctx, b, handle)
-	s.alerts = &alertHandlers{backend: b, host: newRulerHost(ctx, b, o, history.usualSpeeds)}
+	s.alerts = &alertHandlers{backend: b, host: newRulerHost(ctx, b, o, history)}
 	questions := newQuestionHandlers(b, history, &s.routes.memory)
 	handle.Mergers = &questions.mergers
 	for _, handlers := range []interface{ register(*routes) }{

@@ -13,6 +13,9 @@ import (
 	"github.com/gridline/gridline/internal/roads/travel"
 )
 
+// shownVertexBytes is the memory of a vertex in a reply, as numbers and as text.
+const shownVertexBytes = 64
+
 // RouteChoice is the part of a URL that names a route on a query's network.
 type RouteChoice struct {
 	Named
@@ -59,26 +62,26 @@ func (h *travelHandlers) routeOn(ctx context.Context, in *RouteChoice, q *gatewa
 	if found, kept := h.routes.get(key); kept {
 		return found, nil
 	}
-	access.PrincipalOf(ctx).RunExpensive(func() { route, err = in.between(on) })
+	access.PrincipalOf(ctx).RunExpensive(func() { route, err = in.between(meterFor(ctx, "query.destination", "finding the route"), on) })
 	if err == nil {
 		h.routes.put(key, route)
 	}
 	return route, err
 }
 
-func (in *RouteChoice) between(on travel.Roads) (travel.Route, error) {
+func (in *RouteChoice) between(meter *workMeter, on travel.Roads) (travel.Route, error) {
 	var ends []travel.End
 	fields := slices.Concat([]string{"query.origin"}, slices.Repeat([]string{"query.via"}, len(in.Via)), []string{"query.destination"})
 	for i, text := range slices.Concat([]string{in.Origin}, in.Via, []string{in.Destination}) {
-		end, err := travel.FindEnd(on.Map, text, i == 0)
+		end, err := travel.FindEnd(meter.take, on.Map, text, i == 0)
 		if err != nil {
-			return nil, refuse(http.StatusNotFound, fields[i], "%v", err)
+			return nil, cmp.Or(meter.err, refuse(http.StatusNotFound, fields[i], "%v", err))
 		}
 		ends = append(ends, end)
 	}
-	route, err := on.Route(ends...)
+	route, err := on.Route(meter.take, ends...)
 	if err != nil {
-		return nil, refuse(http.StatusNotFound, "query.destination", "%v", err)
+		return nil, cmp.Or(meter.err, refuse(http.StatusNotFound, "query.destination", "%v", err))
 	}
 	return route, nil
 }
@@ -89,6 +92,9 @@ func (h *travelHandlers) describe(ctx context.Context, in *RouteChoice) (*reply[
 		return nil, err
 	}
 	route, err := h.routeOn(ctx, in, n.Query, cmp.Or(n.NextMap, n.Map))
+	if err == nil {
+		err = meterFor(ctx, "query.destination", "the route's line").take(shownVertexBytes * route.Vertices())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/labels"
-	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/roads/travel"
 )
 
@@ -23,11 +22,8 @@ const (
 	maxUsualPlaces = 50_000
 )
 
-// usualSpeeds is a ruler.UsualReader. The rules take turns, so that users' requests keep theirs at the store.
-func (h *historyHandlers) usualSpeeds(rule *api.Rule, hour time.Time) (map[string]float64, error) {
-	h.readsUsual.Lock()
-	defer h.readsUsual.Unlock()
-	ctx := access.OnOwnBehalf(h.ctx)
+// usualSpeeds returns what a ruler.UsualReader does, as far as the principal of ctx may be told.
+func (h *historyHandlers) usualSpeeds(ctx context.Context, rule *api.Rule, hour time.Time) (map[string]float64, error) {
 	selector, _ := labels.ParseSavedSelector(rule.Selector) // The rule has been checked.
 	choice, speeds := gateway.Choice{IDs: rule.Segments, Selector: selector}, map[string]float64{}
 	if _, err := h.backend.mapsOf(ctx, nil); err != nil {
@@ -71,7 +67,9 @@ func (h *historyHandlers) readUsual(ctx context.Context, rule *api.Rule, hour ti
 	for some := range slices.Chunk(places, placesAtOnce) {
 		var events historyEvents
 		if err == nil {
+			h.readsUsual.Lock() // The rules take turns, so that users' requests keep theirs at the store.
 			events, err = h.read(ctx, r, some, period, false)
+			h.readsUsual.Unlock()
 		}
 		for i := range events {
 			if e := &events[i]; e.Answer.Status == answer.OK && e.Answer.Count >= leastUsualCount && !e.Mixed() {

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // The test begins on a Friday. Both queries with a past have crawled at all other times, and each needs both of its like days for a usual speed.
@@ -37,5 +39,33 @@ func TestTheUsualSpeedIsThatOfThisHourOnLikeDays(t *testing.T) {
 	})
 	if *a.Matches != (api.Matches{Firing: 1, Normal: 1, NoVerdict: 1}) || a.Queries[0].Query != "fast" {
 		t.Errorf("got %+v and %+v", a.Matches, a.Queries)
+	}
+}
+
+func TestARuleHasNoUsualSpeedThatTheFloorWithholdsFromItsOwner(t *testing.T) {
+	r := newHarnessWithTokens(t)
+	r.setArchive(view.Archive{Days: 2, MinCount: 100})
+	root := r.as("root")
+	r.must(errorOf(root.PutQuery(t.Context(), "lane", someQuery())))
+	weekAgo := time.UnixMilli(testStart.Millis()).UTC().Truncate(time.Hour).AddDate(0, 0, -7)
+	bins := []api.ImportedBin{{StartMS: weekAgo.UnixMilli(), SpeedsCMPS: []uint16{4177}, Counts: []uint32{25}}}
+	r.must(root.ImportHistory(t.Context(), api.Import{Queries: []api.ImportedQuery{{Query: "lane", Bins: bins}}}))
+	r.send(answer.Answer{End: testStart + 1})
+	administrator, err := root.CreateToken(t.Context(), "it", api.Grant{Rights: []string{api.RightRead, api.RightManage, api.RightAdminister}})
+	r.must(err)
+	for id, maker := range map[string]*client.Client{"roots": root, "its": r.as(administrator.Secret), "planners": r.tenant("planner", api.Limits{})} {
+		r.must(errorOf(maker.PutRule(t.Context(), id, api.Rule{Selector: "a!=b", Quantile: 0.5, BelowShareOfUsual: new(0.5)})))
+	}
+	r.send(r.ok("lane", 2, 900))
+	for id, want := range map[string]api.Matches{"roots": {Firing: 1}, "its": {Firing: 1}, "planners": {NoVerdict: 1}} {
+		var a api.Alert
+		await(func() bool {
+			a, err = root.Alert(t.Context(), id)
+			r.must(err)
+			return a.Matches.Firing+a.Matches.NoVerdict == 1
+		})
+		if *a.Matches != want {
+			t.Errorf("rule %s has %+v", id, a.Matches)
+		}
 	}
 }

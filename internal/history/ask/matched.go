@@ -14,13 +14,22 @@ import (
 type Segments struct {
 	Map    *roads.Map
 	Chosen []roads.Segment
+	Meter  roads.Meter // for indexing them
 }
 
 // compile returns a query for each segment, whose area is the cells within its reach, and what assigns those cells' readings to them.
 // It indexes only the streets that such a reading can match, so that a question about one street of a country is quick.
 func (s *Segments) compile(g *grid.Grid, q *view.Query) (queries []*pane.Query, assign func([]pane.Assignment, *frame.Share) []pane.Assignment, _ error) {
-	reach, needed := s.Map.Reach(g), make([]bool, g.Cells())
+	const cellBytes = 300 // as a part of an area, and compiled
+	reach, err := s.Map.Reach(s.Meter, g)
+	if err != nil {
+		return nil, nil, err
+	}
+	needed := make([]bool, g.Cells())
 	for _, segment := range s.Chosen {
+		if err := s.Meter.Take(cellBytes * len(reach.Cells(segment))); err != nil {
+			return nil, nil, err
+		}
 		own := *q
 		own.Area = nil
 		for _, cell := range reach.Cells(segment) {
@@ -30,7 +39,7 @@ func (s *Segments) compile(g *grid.Grid, q *view.Query) (queries []*pane.Query, 
 		}
 		queries = append(queries, pane.Compile(g, &own, nil))
 	}
-	matcher, segments, err := s.Map.MatcherOf(func(segment roads.Segment) bool {
+	matcher, segments, err := s.Map.MatcherOf(s.Meter, func(segment roads.Segment) bool {
 		return slices.ContainsFunc(reach.Cells(segment), func(cell grid.Cell) bool { return needed[cell] })
 	})
 	queryOf := slices.Repeat([]int32{-1}, len(segments))

@@ -1,7 +1,9 @@
 package ask
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -30,6 +32,7 @@ type SegmentFiller struct {
 // Backfill makes some of the old bins that the network queries among some ask for, and reports whether there may be more to do at once.
 // Mergers write all that arrives from a query's first bin on, also the additions to its old bins.
 func (f *SegmentFiller) Backfill(ctx context.Context, s *Source, kept *history.History, queries []*view.Query) (more bool, err error) {
+	var noRoom error
 	length := reading.Second(s.Archive.City.HistoryBinS)
 	for _, q := range queries {
 		from, end := max(q.BackfillFrom, s.oldestDay(), f.done[q.HistoryKey()]), min(q.FirstBin(length), (s.Open-1)/length*length)
@@ -41,6 +44,9 @@ func (f *SegmentFiller) Backfill(ctx context.Context, s *Source, kept *history.H
 			done, err = f.fill(ctx, s, kept, q, view.NoHold, from, min(end, from/day*day+day))
 			return err
 		})
+		if errors.Is(err, errNoRoom) {
+			noRoom, err = err, nil
+		}
 		if f.done == nil {
 			f.done = progress{}
 		}
@@ -49,12 +55,13 @@ func (f *SegmentFiller) Backfill(ctx context.Context, s *Source, kept *history.H
 	if !more {
 		f.regions = nil
 	}
-	return more, err
+	return more, errors.Join(err, noRoom)
 }
 
 // mendSegments makes what the network queries among some lack of a span, up to their ends.
 func (s *Source) mendSegments(ctx context.Context, kept *history.History, queries []*view.Query, ends progress, from, to reading.Second) (err error) {
 	var f SegmentFiller
+	var noRoom error
 	length := reading.Second(s.Archive.City.HistoryBinS)
 	for _, q := range queries {
 		key, binsEnd, end := q.HistoryKey(), view.NoHold, to
@@ -70,11 +77,13 @@ func (s *Source) mendSegments(ctx context.Context, kept *history.History, querie
 				break
 			}
 		}
-		if err == nil && ends[key] != 0 {
+		if errors.Is(err, errNoRoom) {
+			noRoom, err = err, nil
+		} else if err == nil && ends[key] != 0 {
 			err = kept.PurgeWritten(ctx, map[uint64][]reading.Second{key: {from}})
 		}
 	}
-	return err
+	return cmp.Or(err, noRoom)
 }
 
 // fill makes the earliest bins of arrival between from and to that the store lacks, as many as
@@ -113,7 +122,12 @@ func (f *SegmentFiller) fill(ctx context.Context, s *Source, kept *history.Histo
 		if counts[span.Version] != nil {
 			continue
 		}
-		if counts[span.Version], err = f.count(ctx, s, q, span.Version, from, to); err != nil {
+		i := slices.IndexFunc(network.Versions, func(v view.NetworkVersion) bool { return v.Version == span.Version })
+		region, err := f.region(ctx, s, network.Versions[i])
+		if err == nil {
+			counts[span.Version], err = s.countSegments(ctx, q, region, from, to)
+		}
+		if err != nil {
 			return from, err
 		}
 	}
@@ -182,34 +196,44 @@ type segmentCounts struct {
 	imported importedBins
 }
 
-func (f *SegmentFiller) region(ctx context.Context, s *Source, version string) (*tally.Region, error) {
-	if f.regions[version] != nil {
-		return f.regions[version], nil
+// errNoRoom is why a network's bins cannot be made at this gateway. It holds up no other network's.
+var errNoRoom = errors.New("raise its --memory-mb")
+
+// region returns all of a version. Together with the regions that the filler has, indexing it keeps the source's limit on memory.
+func (f *SegmentFiller) region(ctx context.Context, s *Source, v view.NetworkVersion) (*tally.Region, error) {
+	if f.regions[v.Version] != nil {
+		return f.regions[v.Version], nil
 	}
-	m, err := networkfiles.Read(ctx, s.Archive.Store, version)
+	beside := 0
+	for _, kept := range f.regions {
+		beside += kept.Bytes()
+	}
+	checkRoom := func(bytes int) error {
+		if s.Memory > 0 && bytes+beside > s.Memory {
+			return fmt.Errorf("matching the archive to a network of %d segments takes over %d MB, and this gateway has %d for that; %w", v.Segments, (bytes+beside)>>20, s.Memory>>20, errNoRoom)
+		}
+		return ctx.Err()
+	}
+	if err := checkRoom(v.MapBytes + v.MatcherBytes); err != nil {
+		return nil, err
+	}
+	m, err := networkfiles.Read(ctx, s.Archive.Store, v.Version)
 	if err != nil {
 		return nil, err
 	}
-	// Indexing takes several times the memory of the map.
-	if needed := 8 * m.Bytes(); s.Memory > 0 && needed > s.Memory {
-		return nil, fmt.Errorf("matching the archive to a network of %d segments takes about %d MB, and this gateway has %d for that; raise its --memory-mb", m.Segments(), needed>>20, s.Memory>>20)
-	}
-	atlas, err := tally.NewAtlas(m, s.Archive.City)
+	bytes := m.Bytes()
+	atlas, err := tally.NewAtlasWithin(func(more int) error { bytes += more; return checkRoom(bytes) }, m, s.Archive.City)
 	if err != nil {
 		return nil, err
 	}
 	if f.regions == nil {
 		f.regions = map[string]*tally.Region{}
 	}
-	f.regions[version] = atlas.Everywhere()
-	return f.regions[version], nil
+	f.regions[v.Version] = atlas.Everywhere()
+	return f.regions[v.Version], nil
 }
 
-func (f *SegmentFiller) count(ctx context.Context, s *Source, q *view.Query, version string, from, to reading.Second) (counts *segmentCounts, _ error) {
-	region, err := f.region(ctx, s, version)
-	if err != nil {
-		return nil, err
-	}
+func (s *Source) countSegments(ctx context.Context, q *view.Query, region *tally.Region, from, to reading.Second) (counts *segmentCounts, _ error) {
 	s.unmask()
 	c := s.Archive.City
 	return counts, s.again(func() error {

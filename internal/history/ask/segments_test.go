@@ -2,6 +2,7 @@ package ask
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/history/networkfiles"
 	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/lab/oddmaps"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -128,7 +130,7 @@ func TestAQuestionGivesEachChosenSegmentItsReadingsAndOnlyTheNearOnesLackAny(t *
 		}
 	}
 	p, chosen := w.period(0, 4*past.Hour, api.HistoryRequest{StepS: int64(past.Hour)}), []roads.Segment{1, 4, 5}
-	answers, err := w.Answer(t.Context(), Question{Query: q, Period: p, Segments: &Segments{w.Map, chosen}}, func(float64) {})
+	answers, err := w.Answer(t.Context(), Question{Query: q, Period: p, Segments: &Segments{Map: w.Map, Chosen: chosen}}, func(float64) {})
 	w.must(err)
 	var lacking []int
 	var counted uint64
@@ -157,7 +159,7 @@ func TestASegmentOutsideTheCityHasAnEmptyAnswer(t *testing.T) {
 	w.must(err)
 	outside := roads.Segment(m.Segments() - 1)
 	for _, chosen := range [][]roads.Segment{{outside}, {0, outside}} {
-		answers, err := w.Answer(t.Context(), Question{Query: networkQuery(), Period: w.period(0, past.Hour, api.HistoryRequest{}), Segments: &Segments{m, chosen}}, func(float64) {})
+		answers, err := w.Answer(t.Context(), Question{Query: networkQuery(), Period: w.period(0, past.Hour, api.HistoryRequest{}), Segments: &Segments{Map: m, Chosen: chosen}}, func(float64) {})
 		w.must(err)
 		if len(answers) != len(chosen) || answers[len(chosen)-1].Status != answer.Empty {
 			t.Errorf("%+v", answers)
@@ -187,5 +189,27 @@ func TestAFillerHoldsOnlyTheMapsOfTheBinThatItIsMaking(t *testing.T) {
 	}
 	if lacking := w.checkSegments(q, bin, 10*bin); len(lacking) > 0 {
 		t.Errorf("segments lack %v", lacking)
+	}
+}
+
+func TestABackfillIndexesNoMapThatDoesNotFitAndGoesOnWithTheOthers(t *testing.T) {
+	w, small, large := newNetworkWorld(t), networkQuery(), networkQuery()
+	m, _, err := roads.NewMap(oddmaps.Shapes["long edges"](rand.New(rand.NewPCG(1, 0)), 1500), w.Options())
+	w.must(err)
+	w.must(networkfiles.Write(t.Context(), w.files, m))
+	w.Networks["far"] = view.Network{Versions: []view.NetworkVersion{{Version: m.Version(), Segments: m.Segments()}}}
+	large.ID, large.Key, large.Network, w.Memory = "far", small.Key+1, "far", 4<<20
+	for _, q := range []*view.Query{small, large} {
+		q.BackfillFrom, q.Created = monday+2*bin, w.Open.Millis()
+	}
+	var filler SegmentFiller
+	for more := true; more; {
+		more, err = filler.Backfill(t.Context(), w.Source, w.kept(), []*view.Query{large, small})
+		if !strings.Contains(fmt.Sprint(err), "raise its --memory-mb") || filler.regions[m.Version()] != nil {
+			t.Fatalf("a map of %d bytes whose index does not fit gives %v", m.Bytes(), err)
+		}
+	}
+	if lacking := w.checkSegments(small, 2*bin, 22*bin); len(lacking) > 0 {
+		t.Errorf("the other network's segments lack %v", lacking)
 	}
 }

@@ -4,6 +4,7 @@ package search
 import (
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -32,6 +33,33 @@ func (t Terms) Match(folded string) bool {
 		}
 	}
 	return true
+}
+
+// BeginWords reports whether every term begins a word of a text that has been through Fold. A number must be whole: "1" begins "1st",
+// but neither "21st" nor "12th".
+func (t Terms) BeginWords(folded string) bool {
+	for _, term := range t {
+		if !beginsWord(term, folded) {
+			return false
+		}
+	}
+	return true
+}
+
+func beginsWord(term, folded string) bool {
+	last, _ := utf8.DecodeLastRuneInString(term)
+	for at := 0; ; at++ {
+		i := strings.Index(folded[at:], term)
+		if i < 0 {
+			return false
+		}
+		at += i
+		before, _ := utf8.DecodeLastRuneInString(folded[:at])
+		after, _ := utf8.DecodeRuneInString(folded[at+len(term):])
+		if partsWords(before) && !(unicode.IsDigit(last) && unicode.IsDigit(after)) {
+			return true
+		}
+	}
 }
 
 // A Prefix is what a person has typed, taken as the start of a name. Punctuation only parts words.

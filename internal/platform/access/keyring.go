@@ -76,6 +76,18 @@ func (k *Keyring) MostFollowed(name string) (most int) {
 	return most
 }
 
+// Administers reports whether the owner with a name has a token that may administer.
+func (k *Keyring) Administers(name string) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, p := range k.principals {
+		if p.Name == name && p.Has(Administer) && !p.expired() {
+			return true
+		}
+	}
+	return false
+}
+
 // Find returns the principal of a token.
 func (k *Keyring) Find(ctx context.Context, secret string) (*Principal, error) {
 	if k.Disabled() {

@@ -271,6 +271,13 @@ func PrincipalOf(ctx context.Context) *Principal {
 	return p
 }
 
+// OnBehalfOfReader is OnOwnBehalf for work whose results go to somebody who may not administer.
+func OnBehalfOfReader(ctx context.Context) context.Context {
+	p := newRoot()
+	p.rights &^= Administer
+	return context.WithValue(ctx, principalKey{}, p)
+}
+
 // OnOwnBehalf returns a context for work that a node does for no request, and so under no token's limits.
 func OnOwnBehalf(ctx context.Context) context.Context {
 	return context.WithValue(ctx, principalKey{}, newRoot())

@@ -41,12 +41,19 @@ type Atlas struct {
 }
 
 // NewAtlas indexes a map, which takes seconds for a large one. It keeps no part of the map.
-func NewAtlas(m *roads.Map, c *city.City) (*Atlas, error) {
-	matcher, err := m.Matcher()
+func NewAtlas(m *roads.Map, c *city.City) (*Atlas, error) { return NewAtlasWithin(nil, m, c) }
+
+// NewAtlasWithin is NewAtlas with a meter.
+func NewAtlasWithin(meter roads.Meter, m *roads.Map, c *city.City) (*Atlas, error) {
+	matcher, err := m.Matcher(meter)
 	if err != nil {
 		return nil, err
 	}
-	a := &Atlas{Version: m.Version(), Segments: m.Segments(), city: c, matcher: matcher, reach: m.Reach(&c.Grid), limits: map[reading.Classes][]reading.Speed{}}
+	reach, err := m.Reach(meter, &c.Grid)
+	if err != nil {
+		return nil, err
+	}
+	a := &Atlas{Version: m.Version(), Segments: m.Segments(), city: c, matcher: matcher, reach: reach, limits: map[reading.Classes][]reading.Speed{}}
 	for _, classes := range append(roads.ClassesWithLimits(), 0) {
 		limits := make([]reading.Speed, a.Segments)
 		for s := range limits {
@@ -56,6 +63,9 @@ func NewAtlas(m *roads.Map, c *city.City) (*Atlas, error) {
 	}
 	return a, nil
 }
+
+// Bytes is about the memory that it takes.
+func (a *Atlas) Bytes() int { return a.matcher.Bytes() + a.reach.Bytes() + 2*len(a.limits)*a.Segments }
 
 // IsInCity reports whether any reading can match a segment.
 func (a *Atlas) IsInCity(s roads.Segment) bool { return a.reach == nil || len(a.reach.Cells(s)) > 0 }

@@ -7,7 +7,6 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/roads"
-	"github.com/gridline/gridline/internal/streets"
 )
 
 const (
@@ -67,8 +66,9 @@ type link struct {
 // links to at most one downstream, so once cycles are cut the links form trees. Each tree is a queue, and its root the head.
 func (r Roads) Queues(slow []Slow) (queues []Queue) {
 	links, seenBy := make([]link, len(slow)), make([]int, len(slow))
+	linker := newLinker(r, slow)
 	for i := range slow {
-		links[i] = r.linkOf(slow[i].Segment, slow)
+		links[i] = linker.linkOf(slow[i].Segment)
 	}
 	for i := range slow { // A gridlock goes round a block, and has its head where that ring is first met.
 		j := i
@@ -139,50 +139,6 @@ func (t *Traffic) surelyBelowMPS(freeMPS float64) float64 {
 		return freeMPS
 	}
 	return max(t.Evidence.PassingMPS*float64(t.Count)/float64(t.Count-t.Standing), leastMPS)
-}
-
-// linkOf follows the road from a segment's end to the next slow one.
-func (r Roads) linkOf(s roads.Segment, slow []Slow) link {
-	const mostInHole = 8 // segments, which may have no length
-	for holeM, passed := 0.0, 0; holeM <= longestHoleM && passed <= mostInHole; passed++ {
-		straight, to := r.onward(s, slow)
-		if to >= 0 {
-			return link{to, holeM}
-		} else if straight < 0 {
-			break
-		}
-		s, holeM = straight, holeM+r.LengthM(straight)
-	}
-	return link{to: -1}
-}
-
-// onward returns the segment that goes straight on from the end of s, and the index of the slow segment that turns least from s. Either may be -1.
-func (r Roads) onward(s roads.Segment, slow []Slow) (straight roads.Segment, to int) {
-	const overM = 10 // the distance over which a bearing is taken
-	straight, to = -1, -1
-	leastTurn, leastSlowTurn := 45.0, 135.0
-	line, length := r.Points(s), r.LengthM(s)
-	before, _ := line.At(max(length-overM, 0))
-	bearing := streets.Bearing(before, line.End())
-	for junction, metres := range r.Junctions(s) {
-		if metres < length {
-			continue
-		}
-		for p := range r.At(junction) {
-			if r.SameStreet(s, p.Segment) || p.Metres >= r.LengthM(p.Segment) {
-				continue
-			}
-			after, _ := r.Points(p.Segment).At(p.Metres + overM)
-			turn := streets.Turn(bearing, streets.Bearing(line.End(), after))
-			i, isSlow := slices.BinarySearchFunc(slow, p.Segment, func(a Slow, s roads.Segment) int { return cmp.Compare(a.Segment, s) })
-			if isSlow && turn < leastSlowTurn {
-				to, leastSlowTurn = i, turn
-			} else if turn < leastTurn {
-				straight, leastTurn = p.Segment, turn
-			}
-		}
-	}
-	return straight, to
 }
 
 // Describe returns some queues, which are of one window or step, as one bottleneck without its start and duration. The first queue's head

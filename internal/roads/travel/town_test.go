@@ -20,6 +20,23 @@ import (
 //	quay       Quay, one-way at 10 m/s, from 100,0 to 100,300 and on to 500,300
 //	hill       Hill Road at 5 m/s, from 500,300 to 500,0
 func newTown(t *testing.T) Roads {
+	return drawTown(t, func(add addStreet) {
+		for i := range 4 {
+			add(fmt.Sprint("m", i), "A 1", "motorway", 30, true, 500*float64(i), 1000, 500*float64(i+1), 1000)
+		}
+		add("a", "Main Street", "primary", 10, false, 0, 0, 100, 0, 200, 0)
+		add("b", "Main Street", "primary", 10, false, 200, 0, 390, 0)
+		add("c", "Main Street", "primary", 10, false, 390, 0, 500, 0, 600, 0)
+		add("quay", "Quay", "minor", 10, true, 100, 0, 100, 300, 500, 300)
+		add("hill", "Hill Road", "minor", 5, false, 500, 300, 500, 0)
+		add("stub", "Main Street", "primary", 10, true, 600, 0, 610, 0)
+	})
+}
+
+// An addStreet draws a street through some points, each in metres east and north.
+type addStreet func(id, name, kind string, mps float64, oneWay bool, metres ...float64)
+
+func drawTown(t *testing.T, draw func(addStreet)) Roads {
 	var all []api.Street
 	add := func(id, name, kind string, mps float64, oneWay bool, metres ...float64) {
 		s := api.Street{ID: id, Geometry: api.StreetLine{Type: "LineString"}, Properties: api.StreetProperties{Name: name, Kind: kind, OneWay: oneWay, LimitMPS: mps}}
@@ -31,15 +48,7 @@ func newTown(t *testing.T) Roads {
 		}
 		all = append(all, s)
 	}
-	for i := range 4 {
-		add(fmt.Sprint("m", i), "A 1", "motorway", 30, true, 500*float64(i), 1000, 500*float64(i+1), 1000)
-	}
-	add("a", "Main Street", "primary", 10, false, 0, 0, 100, 0, 200, 0)
-	add("b", "Main Street", "primary", 10, false, 200, 0, 390, 0)
-	add("c", "Main Street", "primary", 10, false, 390, 0, 500, 0, 600, 0)
-	add("quay", "Quay", "minor", 10, true, 100, 0, 100, 300, 500, 300)
-	add("hill", "Hill Road", "minor", 5, false, 500, 300, 500, 0)
-	add("stub", "Main Street", "primary", 10, true, 600, 0, 610, 0)
+	draw(add)
 	m, _, err := roads.NewMap(all, roads.Options{AccuracyM: 8})
 	if err != nil {
 		t.Fatal(err)

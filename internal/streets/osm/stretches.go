@@ -236,7 +236,6 @@ func (n *network) street(r road, line streets.Line) api.Street {
 
 // crossStreet returns the name of another street that a road meets at a point, or near it: a road often changes a few metres from a junction.
 func (n *network) crossStreet(at streets.Point, road string) string {
-	const near = 60 // metres
 	reached := []streets.Point{at}
 	for i := 0; i < len(reached); i++ {
 		for _, index := range n.at[reached[i]] {
@@ -245,7 +244,7 @@ func (n *network) crossStreet(at streets.Point, road string) string {
 				return e.road.name
 			}
 			for _, end := range []streets.Point{e.line[0], e.line.End()} {
-				if streets.Distance(at, end) < near && !slices.Contains(reached, end) {
+				if streets.Distance(at, end) < streets.CrossingM && !slices.Contains(reached, end) {
 					reached = append(reached, end)
 				}
 			}

@@ -238,7 +238,7 @@ func TestARuleGoesByTheUsualSpeedsOfEachHourAndLacksDataWithoutThem(t *testing.T
 	for name, rule := range map[string]api.Rule{"Speed": {Mean: true, ByTime: true}, "Bottleneck": {Bottleneck: true}} {
 		m, failure := newMotorway(t), errors.New("the store is away")
 		firstHour := time.UnixMilli(m.Millis()).Add(20 * time.Minute).Truncate(time.Hour)
-		m.usual = func(_ *api.Rule, hour time.Time) (map[string]float64, error) {
+		m.usual = func(_ *alert.Rule, hour time.Time) (map[string]float64, error) {
 			if hour.After(firstHour) { // The rush hour is over.
 				return map[string]float64{"roads\x00m00-eastbound": 20}, failure
 			}

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -21,7 +20,7 @@ const (
 
 // A UsualReader returns the usual speeds of a rule's places in the hour that begins at some time, by the Key of their subjects.
 // It is called in the background.
-type UsualReader func(r *api.Rule, hour time.Time) (map[string]float64, error)
+type UsualReader func(r *alert.Rule, hour time.Time) (map[string]float64, error)
 
 // usualHour is the speeds of one hour, or the state of reading them.
 type usualHour struct {
@@ -66,7 +65,7 @@ func (r *Ruler) readUsual(w *rule, u *usualHour, hour time.Time) {
 	var speeds map[string]float64
 	var err error
 	u.reading = true
-	r.env.Background(func() { speeds, err = r.Usual(&w.Rule.Rule, hour) }, func(now node.Now) {
+	r.env.Background(func() { speeds, err = r.Usual(&w.Rule, hour) }, func(now node.Now) {
 		u.reading, u.retryAt = false, now.Mono+usualRetry
 		if err != nil {
 			r.Log.Warn("cannot read the usual speeds of a rule", "rule", w.ID, "error", err)
