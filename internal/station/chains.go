@@ -92,7 +92,18 @@ func (s *Station) wanted(e *epoch.Epoch) (links []epoch.Link) {
 
 // oldestWanted returns the oldest second of a group whose digest is worth fetching.
 func (s *Station) oldestWanted(group city.StationID) reading.Second {
-	return s.frames.Wanted(group, s.frames.Oldest(wire.Series{Group: group}), framestore.Margin/4)
+	return s.frames.Wanted(group, s.frames.Oldest(wire.Series{Group: group}), framestore.Margin/4) - s.digestsOutliveFrames()
+}
+
+func (s *Station) digestExpired(group city.StationID, second reading.Second) bool {
+	return s.frames.Expired(group, second+s.digestsOutliveFrames())
+}
+
+// digestsOutliveFrames returns for how many seconds. A log is checked against its digests throughout the resend horizon, which may be
+// longer than the retention.
+func (s *Station) digestsOutliveFrames() reading.Second {
+	times := s.view.City.Schedule
+	return max(0, times.Horizon()-times.Retention()-framestore.Margin/2)
 }
 
 // fetchChains asks for the digests that the station needs to check the frames that it repairs or rebuilds.

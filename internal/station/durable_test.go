@@ -225,3 +225,20 @@ func TestAStationThatStallsTheCloseIsBannedAllTheSame(t *testing.T) {
 		}
 	}
 }
+
+func TestStationsRestartPromptlyWithAResendHorizonBeyondTheRetention(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1, func(f *city.File) { f.ResendHorizonS, f.RetentionS, f.HistoryBinS, f.HistoryHoldS = 3600, 30, 10, 10 })
+	readings, members := c.someReadings(2), c.members(0)
+	c.nodes[3].want(readings[:1], reading.Saved)
+	c.Run(3 * sec)
+	members[2].kill()
+	members[2].start()
+	c.await(20*time.Minute, "the frames' expiry", func() bool { return members[0].frames.Expired(0, c.first+60) })
+	c.Run(time.Minute)
+	for _, n := range members {
+		n.startEmpty()
+		c.awaitHealth(30 * sec)
+	}
+	c.nodes[3].want(readings, reading.Saved, reading.Late)
+}

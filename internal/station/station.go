@@ -386,7 +386,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	}
 	s.ladder.Advance(now)
 	wake = min(wake, now.Mono+s.frames.Advance(now), now.Mono+s.arrivals.Advance(now))
-	s.chains.Advance(now, s.frames.Expired)
+	s.chains.Advance(now, s.digestExpired)
 	wake = min(wake, s.nextStep(), s.router.Wake())
 	s.wakeAt = max(wake, now.Mono)
 	s.nap(now)

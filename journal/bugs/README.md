@@ -469,6 +469,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 ## Hang
 
 - [Disks filled while no coordinator led, and the group never saved again](disks-filled-while-no-coordinator-led.md)
+- [Digests expired within a long resend horizon, and a restart never ended](digests-expired-within-the-resend-horizon.md)
 - [A group whose disks had all filled never saved again](full-disks-stopped-a-group-for-good.md)
 - [A replaced coordinator that ran again kept nodes from the leader](a-replaced-coordinator-kept-the-nodes.md)
 - [A subscription that was left deadlocked a later call in Python](a-subscription-that-was-left-deadlocked-python.md)
