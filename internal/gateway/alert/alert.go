@@ -150,9 +150,9 @@ func (s *State) Holds() bool {
 	return !s.Speed.Firing && (s.Speed.SinceMS != 0 || s.Run != Run{}) || !s.Data.Firing && s.Data.SinceMS != 0
 }
 
-// EndsUntold reports whether the next state ends a run of missing windows that may hide an alert, and has raised none of its own.
-func (s *State) EndsUntold(next *State) bool {
-	return s.MayHide && s.Data.SinceMS != 0 && s.Data.SinceMS != next.Data.SinceMS && !s.Data.Firing
+// EndsHiding reports whether the next state ends a run of missing windows that may hide an alert.
+func (s *State) EndsHiding(next *State) bool {
+	return s.MayHide && s.Data.SinceMS != 0 && s.Data.SinceMS != next.Data.SinceMS
 }
 
 // lacksReadings reports whether a window has too few readings for a value, and nothing explains that.

@@ -237,7 +237,7 @@ func TestWindowsThatWereLittleObservedAreNamedOnlyIfTheyEndAHoldTime(t *testing.
 		r.step(q, medianAt(1, before), &api.Answer{Status: api.Empty, EndMS: 2000, Doubt: []string{api.DoubtUnobserved}})
 		missing := r.state
 		r.step(q, medianAt(3, 1))
-		if missing.Last != Missing || missing.EndsUntold(&r.state) != want {
+		if missing.Last != Missing || missing.EndsHiding(&r.state) != want {
 			t.Errorf("after %v m/s: %+v", before, missing)
 		}
 	}

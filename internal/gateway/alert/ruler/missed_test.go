@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // expectNamed checks that a notice names the windows that ended in some time.
@@ -91,4 +92,24 @@ func TestARestoredRuleSaysOnceThatItsEarlierAlertsGetNoResolution(t *testing.T) 
 	if !strings.Contains(notice.Annotations["summary"], "restored") {
 		t.Errorf("got %+v", notice)
 	}
+}
+
+func TestAPlaceThatLostItsDataBeforeTheAlertThatItSharesHasThoseWindowsNamed(t *testing.T) {
+	w := newWorld(t, "first", "second")
+	owner := w.startOwner()
+	w.addRule("jam", api.Rule{})
+	w.Run(5 * s)
+	owner.Do(func(now node.Now) { // Gaps come when each query's patience ends, so not in the order of their windows.
+		rule := owner.ruler.standing("jam")
+		lose := func(id string, fromMS, untilMS int64) {
+			shard, x := rule.matchOf(id)
+			gap := &api.Answer{Status: api.Gap, FirstEndMS: w.Millis() + fromMS, EndMS: w.Millis() + untilMS}
+			rule.move(now, shard, x, rule.Step(x.State, gap, false), x.Subject)
+		}
+		lose("first", 8000, 20_000)
+		lose("second", 1000, 20_000)
+	})
+	lostMS := w.Millis()
+	w.Run(time.Minute)
+	w.expectNamed(w.expect("NoData firing", "Missed notice", "NoData resolved")[1], lostMS, lostMS+8000)
 }

@@ -24,6 +24,7 @@ type outages struct {
 type outage struct {
 	alert.Event
 	members int
+	leftMS  int64  // the latest window with which a member had data again
 	raising *entry // nil if it was loaded
 }
 
@@ -42,7 +43,7 @@ func (w *rule) trackOutage(now node.Now, x *match) {
 	case w.ruler.term == 0:
 	case o != nil && !x.Data.Firing:
 		x.outage = nil
-		o.members--
+		o.members, o.leftMS = o.members-1, max(o.leftMS, x.EndMS)
 		if o.members == 0 && x.EndMS >= o.State.EndMS {
 			w.endOutage(now, o, &x.State)
 		}
@@ -52,6 +53,9 @@ func (w *rule) trackOutage(now node.Now, x *match) {
 			w.beginOutage(now, x)
 		}
 		w.join(x)
+		if sinceMS := x.outage.SinceMS; x.MayHide && x.Data.SinceMS < sinceMS { // The alert has been raised, and does not name these windows.
+			w.shards[0].miss(now, alert.Missed{FromMS: x.Data.SinceMS, UntilMS: sinceMS, Windows: true})
+		}
 	}
 }
 
@@ -80,6 +84,7 @@ func (w *rule) beginOutage(now node.Now, x *match) {
 
 func (w *rule) endOutage(now node.Now, o *outage, by *alert.State) {
 	resolution := o.ResolvedBy(by)
+	resolution.EndMS = max(resolution.EndMS, o.leftMS) // The queries' windows are not read in order of time.
 	w.outages.Open = slices.DeleteFunc(w.outages.Open, func(other *outage) bool { return other == o })
 	w.outages.EndedMS = max(w.outages.EndedMS, resolution.EndMS)
 	w.shards[0].enqueue(now, resolution)

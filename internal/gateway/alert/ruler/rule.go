@@ -203,7 +203,7 @@ func (w *rule) move(now node.Now, s *shard, x *match, to alert.State, subject al
 		return
 	}
 	x.stirredMS = max(x.stirredMS, to.EndMS)
-	if from.EndsUntold(&to) {
+	if from.EndsHiding(&to) && x.outage == nil {
 		s.miss(now, alert.Missed{FromMS: from.Data.SinceMS, UntilMS: from.EndMS, Windows: true})
 	}
 	same := from.Speed == to.Speed
