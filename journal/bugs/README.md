@@ -661,6 +661,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A client that cannot state its positions can skip a new query's first windows](a-client-without-positions-skips-a-new-querys-windows.md) **Open.**
 - [An hour without a usual speed ended a jam's alert](a-new-hour-ended-a-jam.md)
 - [A move to a new cluster left alerts firing in silence](a-move-left-alerts-firing.md)
+- [After a table was cut short, a gap covers a window that some segments have](a-gap-covers-rows-of-a-table-that-was-cut-short.md) **Open.**
 - [Python could not give a GeometryCollection as an area](python-refused-a-geometry-collection.md)
 - [`--backfill` ignored the time zone](a-backfill-ignored-the-zone.md)
 - [A backfilled query could not be restored without an archive](a-backfilled-query-needed-an-archive-for-good.md)

@@ -29,6 +29,7 @@ type doubtful struct {
 
 	version  string // of the network
 	rowsLeft int
+	segments map[string]bool // those that have the window, if they are known; on another version only their ids tell them apart
 }
 
 // doubts has the doubtful answers by query. Their windows are fetched again.
@@ -69,8 +70,11 @@ func (all doubts) cut(a *api.Answer) bool {
 	if isDoubtful && sameRows && left > had.rowsLeft {
 		return resume.Trim(a, had.endMS)
 	}
-	delete(all, a.Query)
+	if left == 0 || sameRows || had.segments == nil {
+		delete(all, a.Query)
+	}
 	switch {
+	case !sameRows && had.segments[a.Segment]:
 	case !isDoubtful || !sameRows && had.rowsLeft > 0 || left < had.rowsLeft:
 		return true
 	case a.EndMS == had.endMS && len(a.Values)+len(a.Above) > had.rows && had.rows > 0:
@@ -95,7 +99,8 @@ func readProgress(log *os.File) (Progress, error) {
 	type tail struct {
 		doubtful   // the query's last answer
 		query      string
-		firstEndMS int64 // of a gap
+		ids        []byte // of the segments of its last window, each with a newline
+		firstEndMS int64  // of a gap
 		ok         bool
 		expected   int // how many rows the query's previous ok answer had
 	}
@@ -111,6 +116,10 @@ func readProgress(log *os.File) (Progress, error) {
 			tails[last.query] = last
 		}
 		if left := int(r[rowsLeftAt].number); end != last.endMS || left != last.rowsLeft {
+			if end != last.endMS {
+				last.ids = last.ids[:0]
+			}
+			last.ids = append(append(last.ids, r[segmentAt].text...), '\n')
 			last.rowsLeft, last.version, last.firstEndMS = left, r[networkVersionAt].text, int64(r[gapFromAt].number)
 			if last.ok {
 				last.expected = last.rows
@@ -124,6 +133,12 @@ func readProgress(log *os.File) (Progress, error) {
 		return nil
 	})
 	for _, t := range tails {
+		if t.rowsLeft > 0 {
+			t.segments = map[string]bool{}
+			for id := range strings.SplitSeq(string(t.ids[:len(t.ids)-1]), "\n") {
+				t.segments[id] = true
+			}
+		}
 		if t.rowsLeft > 0 || t == last && t.ok && (t.rows < t.expected || p.completeBytes < size || t.version != "") {
 			p.doubtful[t.query], p.LastEndMS[t.query] = t.doubtful, cmp.Or(t.firstEndMS, t.endMS)-1000
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 )
 
 func check(t *testing.T, err error) {
@@ -227,5 +228,37 @@ func TestARecordingOfSegmentsThatIsCutAnywhereIsResumedWithEachRowOnce(t *testin
 		if !bytes.Equal(contents(t, path), whole) {
 			t.Fatalf("cut at %d, it has\n%s", cut, contents(t, path))
 		}
+	}
+}
+
+// resumeCutTable returns the first window of each row that is written for some gaps, after a table of which only the segment "a" was recorded.
+func resumeCutTable(t *testing.T, gaps ...api.Answer) (firstEnds []int64) {
+	path := filepath.Join(t.TempDir(), "a.csv")
+	check(t, record(t, path, Refuse, []api.Answer{{Query: "roads", Status: api.Empty, EndMS: 1000, Segment: "a", NetworkVersion: "old", RowsLeft: new(1)}}).Close())
+	r, err := Record(path, Resume)
+	check(t, err)
+	defer r.Close()
+	for i := range gaps {
+		gaps[i].Query, gaps[i].Status, gaps[i].FirstEndMS, gaps[i].EndMS = "roads", api.Gap, 1000, 9000
+	}
+	for _, a := range r.Rest(gaps) {
+		firstEnds = append(firstEnds, a.FirstEndMS)
+	}
+	return firstEnds
+}
+
+func TestAGapOnANewerMapLeavesOutTheRowsOfATableThatWasCutShort(t *testing.T) {
+	row := func(segment string, left int) api.Answer {
+		return api.Answer{Segment: segment, NetworkVersion: "new", RowsLeft: &left}
+	}
+	if got := resumeCutTable(t, row("added", 2), row("a", 1), row("b", 0)); !slices.Equal(got, []int64{1000, 2000, 1000}) {
+		t.Errorf("the gaps begin at %v", got)
+	}
+}
+
+func TestADeletedQuerysGapLeavesOutTheRowsOfATableThatWasCutShort(t *testing.T) {
+	known.Bug(t, "a-gap-covers-rows-of-a-table-that-was-cut-short")
+	if got := resumeCutTable(t, api.Answer{}); slices.Equal(got, []int64{1000}) {
+		t.Error("one gap of all segments names a window that one of them has")
 	}
 }
