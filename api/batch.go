@@ -46,6 +46,7 @@ type Part struct {
 	ImportRows   int      `json:"import_rows,omitempty" doc:"In all the import's bins."`
 	Fingerprints []Extent `json:"fingerprints,omitempty"`
 	Checksum     uint64   `json:"checksum,omitempty" doc:"Of the fingerprints."`
+	Traits       []Extent `json:"traits,omitempty" doc:"For each fingerprint, hashes of its reading's class, tag and heading. Absent if those are not known."`
 	Rows         []Extent `json:"rows,omitempty" doc:"For the archive: the readings, without their vehicles."`
 	RowsChecksum uint64   `json:"rows_checksum,omitempty"`
 	Unreadable   *uint32  `json:"unreadable,omitempty" doc:"How many of its rows could not be read. Absent if that is not known."`

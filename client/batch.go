@@ -54,9 +54,18 @@ func (b Batches) WriteArchive(ctx context.Context, hourMS int64) error {
 	return Batches{Client: b.Client}.call(ctx, http.MethodPost, "archive", api.ImportedHour{StartMS: hourMS}, nil)
 }
 
-// FirstMap returns the map that a network query's imports are matched with.
-func (b Batches) FirstMap(ctx context.Context, network, query string) (m api.NetworkMap, err error) {
-	err = b.Client.callWithin(ctx, b.Client.options.Timeout+mapTimeout, http.MethodGet, "/v1/networks/"+segment(network)+"/map?first_of="+url.QueryEscape(query), nil, &m)
+// FirstMap returns the map that a network query's imports into empty bins are matched with.
+func (b Batches) FirstMap(ctx context.Context, network, query string) (api.NetworkMap, error) {
+	return b.mapOf(ctx, network, "first_of="+url.QueryEscape(query))
+}
+
+// Map returns a version of a network's map.
+func (b Batches) Map(ctx context.Context, network, version string) (api.NetworkMap, error) {
+	return b.mapOf(ctx, network, "version="+url.QueryEscape(version))
+}
+
+func (b Batches) mapOf(ctx context.Context, network, choice string) (m api.NetworkMap, err error) {
+	err = b.Client.callWithin(ctx, b.Client.options.Timeout+mapTimeout, http.MethodGet, "/v1/networks/"+segment(network)+"/map?"+choice, nil, &m)
 	return m, err
 }
 

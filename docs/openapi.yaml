@@ -660,6 +660,13 @@ components:
         start_ms:
           format: int64
           type: integer
+        traits:
+          description: For each fingerprint, hashes of its reading's class, tag and heading. Absent if those are not known.
+          items:
+            $ref: "#/components/schemas/Extent"
+          type:
+            - array
+            - "null"
         unread_sum:
           description: Of hashes of those rows' vehicles and times, by which their repair is known.
           format: int64
@@ -3208,6 +3215,13 @@ components:
           type:
             - integer
             - "null"
+        traits:
+          description: For each fingerprint, hashes of its reading's class, tag and heading. Absent if those are not known.
+          items:
+            $ref: "#/components/schemas/Extent"
+          type:
+            - array
+            - "null"
         unread_sum:
           description: Of hashes of those rows' vehicles and times, by which their repair is known.
           format: int64
@@ -3505,6 +3519,13 @@ components:
           minimum: 0
           type:
             - integer
+            - "null"
+        traits:
+          description: For each fingerprint, hashes of its reading's class, tag and heading. Absent if those are not known.
+          items:
+            $ref: "#/components/schemas/Extent"
+          type:
+            - array
             - "null"
         unread_sum:
           description: Of hashes of those rows' vehicles and times, by which their repair is known.
@@ -9548,12 +9569,20 @@ paths:
             pattern: ^[^\x00-\x1f\x7f-\x9f]+$
             patternDescription: free of control characters
             type: string
-        - description: A query on the network that keeps history. The map is then the one that it began with, and that its imports are matched with.
+        - description: A query on the network that keeps history. The map is then the one that it began with, with which imports into empty bins are matched.
           explode: false
           in: query
           name: first_of
           schema:
-            description: A query on the network that keeps history. The map is then the one that it began with, and that its imports are matched with.
+            description: A query on the network that keeps history. The map is then the one that it began with, with which imports into empty bins are matched.
+            type: string
+        - description: An earlier version that the store still has, such as that of a bin to which an import adds.
+          explode: false
+          in: query
+          name: version
+          schema:
+            description: An earlier version that the store still has, such as that of a bin to which an import adds.
+            pattern: ^[0-9a-f]{16,64}$
             type: string
       responses:
         "200":

@@ -42,4 +42,4 @@ Yet p85 was 6.4 km/h too high on average over all segments' hours. Thinning mend
 | **The same, and any reading that follows a gap of 0.9 intervals** | The wrong guess was that slots leave a vehicle at the interval alone. With jitter two of its reports fall in one slot, and it lost up to 30%. |
 
 It remembers only a vehicle's last slot, so a repeated or replayed reading is kept again and the stations count it once.
-Senders thin in a step of their own before `send`, so that each reading that was sent still has a status. An import thins before it fills in headings.
+Senders thin in a step of their own before `send`, so that each reading that was sent still has a status. Headings are filled in first.

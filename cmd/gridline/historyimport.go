@@ -183,7 +183,7 @@ func (r *importReport) describe(w *tabwriter.Writer, zone *time.Location) {
 		fmt.Fprintf(w, "The intervals are unequal%s, and --covers to replace this import.\n", unequalAdvice(r.Unequal))
 	}
 	if r.ImportedBefore+r.Corrected > 0 {
-		fmt.Fprintf(w, "%d readings had been imported before, and count once. %d of them now have another speed or position.\n", r.ImportedBefore+r.Corrected, r.Corrected)
+		fmt.Fprintf(w, "%d readings had been imported before, and count once. %d of them now have another speed, position, heading, class or tag.\n", r.ImportedBefore+r.Corrected, r.Corrected)
 	}
 	const layout, mostListed = "2006-01-02 15:04", 20
 	amount := fmt.Sprintf("%d bins of each query", r.Bins)
@@ -197,13 +197,19 @@ func (r *importReport) describe(w *tabwriter.Writer, zone *time.Location) {
 		if observed, partly := r.Observed[id]; partly {
 			fmt.Fprintf(w, ", %.1f%% observed", math.Floor(1000*observed)/10)
 		}
+		if unmatched := r.Unmatched[id]; unmatched > 0 {
+			fmt.Fprintf(w, "; %d more are on no road of the map that the query began with", unmatched)
+		}
+		if fragments := r.Fragments[id]; fragments > 0 {
+			fmt.Fprintf(w, "; %d bins stay incomplete until their other imports are repeated with --add", fragments)
+		}
 		fmt.Fprintln(w)
 	}
 	if len(ids) > mostListed {
 		fmt.Fprintf(w, "  and %d more queries\n", len(ids)-mostListed)
 	}
 	if r.CountedArchived {
-		fmt.Fprintln(w, "Those counts include what the archive has of the same bins from other imports.")
+		fmt.Fprintln(w, "The counts of areas include what the archive has of the same bins from other imports.")
 	}
 	if len(r.Observed) > 0 {
 		fmt.Fprintf(w, "%d of the queries are not fully observed: rows that they might count were unreadable, or lacked a heading or a class.\n", len(r.Observed))

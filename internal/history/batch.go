@@ -81,6 +81,7 @@ type ImportedBin struct {
 	Observed   float64
 	Parts      []api.Part
 	ImportedMS int64
+	Replaces   bool // a recorded bin
 }
 
 // ImportedBins returns a query's imported bins in a span within one day, by their starts. It leaves out fragments, and bins whose
@@ -99,7 +100,7 @@ func (h *History) ImportedBins(ctx context.Context, q *view.Query, from, to read
 			read[b.Manifest], err = h.readManifest(ctx, b.StartMS, b.Manifest)
 		}
 		if parts := read[b.Manifest][b.StartMS]; !b.fragment() && (parts != nil || b.Manifest == "") {
-			bins[b.Start()] = ImportedBin{b.Observed, parts, b.ImportedMS}
+			bins[b.Start()] = ImportedBin{b.Observed, parts, b.ImportedMS, b.Replaces != 0}
 		}
 	}
 	return bins, err

@@ -104,17 +104,16 @@ func (h *History) unrecorded(ctx context.Context, bins []Bin, d *Destination, wh
 			inStore[b.key()], from, to = nil, min(from, b.Start()), max(to, b.Start()+1)
 		}
 	}
-	err = h.Recorded(ctx, from, to, func(b *Bin) {
+	note := func(b *Bin) {
 		bin := key{b.Generation, b.StartMS, 0}
 		if r, asked := inStore[bin]; asked {
 			inStore[bin] = r.with(b)
 		}
-	})
+	}
+	err = h.Recorded(ctx, from, to, note)
 	for _, q := range d.Queries {
 		if err == nil && q.Network != "" && from < to {
-			err = h.recordedSegments(ctx, q, from, to, whole, func(start reading.Second) {
-				inStore[key{q.HistoryKey(), start.Millis(), 0}] = &recordedBin{rows: []recordedRow{{}}}
-			})
+			err = h.recordedSegments(ctx, q, from, to, whole, note)
 		}
 	}
 	wanted = bins[:0]

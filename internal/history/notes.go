@@ -88,7 +88,7 @@ func (h *History) sweepNotes(ctx context.Context, midnight reading.Second, befor
 		err = errors.Join(err, failure)
 		for _, parts := range m {
 			for _, part := range parts {
-				for _, e := range slices.Concat(part.Fingerprints, part.Rows) {
+				for _, e := range slices.Concat(part.Fingerprints, part.Traits, part.Rows) {
 					ofParts[e.Note] = true
 				}
 			}

@@ -92,7 +92,8 @@ func mergedSegments(ctx context.Context, opened []*openSegmentFile) (*SegmentFil
 		places := make([]int, len(f.Batches)) // in the new file, or -1 for a copy, and for an import that has been replaced
 		for i, b := range f.Batches {
 			places[i] = -1
-			if b.precedence() >= latest[b.Arrival] && (b.Extent != AllSegments || !kept[b]) {
+			// A recorded batch stays even if its bin is replaced, since it also has additions to earlier bins.
+			if (b.ImportedMS == 0 || b.precedence() >= latest[b.Arrival]) && (b.Extent != AllSegments || !kept[b]) {
 				places[i], kept[b], header.Batches = len(header.Batches), true, append(header.Batches, b)
 			}
 		}
@@ -119,5 +120,12 @@ func mergedSegments(ctx context.Context, opened []*openSegmentFile) (*SegmentFil
 	return newSegmentFile(opened[0].generation, &header, chunks, Everywhere, AllSegments)
 }
 
-// precedence is highest for a recorded batch, and then for the latest import, as in compareBins.
-func (b *segmentBatch) precedence() uint64 { return uint64(b.ImportedMS - 1) }
+// precedence is highest for the latest import that replaces a recorded batch, then for a recorded one, and then for the latest other import,
+// as in compareBins.
+func (b *segmentBatch) precedence() uint64 {
+	const recorded = 1 << 62
+	if b.Replaces || b.ImportedMS == 0 {
+		return recorded + uint64(b.ImportedMS)
+	}
+	return uint64(b.ImportedMS)
+}

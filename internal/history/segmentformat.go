@@ -48,6 +48,8 @@ type segmentHeader struct {
 	Weight  reading.Weight `cbor:"3,keyasint"`
 	Chunks  int            `cbor:"4,keyasint"`
 	Batches []segmentBatch `cbor:"5,keyasint"`
+	// Replacing lists the batches whose Replaces is set, by their places. 0.10.0 passes over it, and prefers the recorded bins.
+	Replacing []int `cbor:"6,keyasint,omitempty"`
 }
 
 // A segmentBatch is what arrived during one bin, for the bins that share one version of the network.
@@ -60,6 +62,7 @@ type segmentBatch struct {
 	Segments       int
 	ImportedMS     int64
 	Observed       bool // some part of the bin of arrival was observed
+	Replaces       bool `cbor:"-"` // it is imported, and takes the place of a recorded bin that had lost an addition
 
 	// As in the name of the file that first had it.
 	Layout                 int64
@@ -76,7 +79,12 @@ type SegmentFile struct {
 
 // newSegmentFile takes the sections of each chunk, and frees them as it goes.
 func newSegmentFile(generation uint64, header *segmentHeader, chunks [][]byte, source table.Source, extent Extent) (*SegmentFile, error) {
-	header.Chunks = len(chunks)
+	header.Chunks, header.Replacing = len(chunks), nil
+	for i, b := range header.Batches {
+		if b.Replaces {
+			header.Replacing = append(header.Replacing, i)
+		}
+	}
 	encoded, err := cbor.Marshal(header)
 	size := 0
 	for _, chunk := range chunks {
@@ -151,6 +159,9 @@ func (f *openSegmentFile) readHeader(ctx context.Context) error {
 	}
 	if crc32.Checksum(encoded, castagnoli) != le.Uint32(f.start[len(segmentMagic)+4:]) || cbor.Unmarshal(encoded, &f.segmentHeader) != nil || f.Seconds <= 0 {
 		return f.damaged("header")
+	}
+	for i := range f.Batches {
+		f.Batches[i].Replaces = slices.Contains(f.Replacing, i)
 	}
 	return nil
 }

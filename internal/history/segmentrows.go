@@ -76,6 +76,9 @@ func (h *History) openRows(ctx context.Context, files []segmentFile, q *view.Que
 				}
 				row := &storedRow{Bin: Row{start, batch.Arrival}.Bin(q.ID, 0, f.Seconds, 0), file: f}
 				row.ImportedMS, row.Manifest, row.Observed = batch.ImportedMS, batch.Version, 1
+				if batch.Replaces {
+					row.Replaces = 1
+				}
 				if start >= batch.Growing {
 					row.NextArrivalMS = (batch.Arrival + f.Seconds).Millis()
 				}

@@ -63,9 +63,6 @@ func (im *Importer) rowsOf(b *bin) []byte {
 	readings := slices.Clone(b.readings)
 	for i := range readings {
 		heading, class := readings[i].Attributes.Heading(), readings[i].Attributes.Class()
-		if !im.hasHeadings {
-			heading = reading.NoHeading
-		}
 		if !im.hasClasses {
 			class = unknownClass
 		}

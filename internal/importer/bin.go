@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/track"
 	"github.com/gridline/gridline/internal/readfile"
 )
 
@@ -35,6 +36,7 @@ type bin struct {
 	noRows       bool
 	readings     []reading.Reading // in the order of their fingerprints
 	fingerprints fingerprints
+	traits       []byte // in the same order
 	unreadable   []reading.Reading
 	unplaced     int // further unreadable rows, without a position
 	unreadSum    uint64
@@ -54,6 +56,12 @@ func (im *Importer) load(start int64) (*bin, error) {
 	unreadable, failure := im.spool.read(&h.unreadable)
 	b.unreadable, b.unplaced, b.unreadSum = unreadable, h.unplaced, h.unreadSum
 	b.take(rows, int(im.binMS/1000))
+	for i := range b.readings {
+		if !im.hasHeadings { // They are in radians, if there are any.
+			track.SetHeading(&b.readings[i], reading.NoHeading)
+		}
+		b.traits = appendTraits(b.traits, &b.readings[i], im.ThinTo == 0)
+	}
 	return b, errors.Join(err, failure)
 }
 
@@ -152,10 +160,7 @@ func sortedByBucket[T any](items []T, buckets int, bucketOf func(T) int, compare
 
 // inOrderOfTime returns the indexes of the bin's readings, sorted by the readings' times.
 func (b *bin) inOrderOfTime(binMS int64) []int32 {
-	indexes := make([]int32, len(b.readings))
-	for i := range indexes {
-		indexes[i] = int32(i)
-	}
+	indexes := inOrder(len(b.readings))
 	shift := bits.Len(uint(int(binMS) / (len(indexes) + 1)))
 	return sortedByBucket(indexes, int(binMS>>shift)+1, func(i int32) int { return int((b.readings[i].Time - b.start) >> shift) }, func(i, j int32) int {
 		return cmp.Compare(b.readings[i].Time, b.readings[j].Time)
@@ -165,10 +170,11 @@ func (b *bin) inOrderOfTime(binMS int64) []int32 {
 // without returns the bin as it would be without some of its readings.
 func (b *bin) without(known fingerprints) *bin {
 	rest := *b
-	rest.readings, rest.fingerprints = nil, nil
+	rest.readings, rest.fingerprints, rest.traits = nil, nil, nil
 	for i, f := range b.fingerprints {
 		if _, found := slices.BinarySearch(known, f); !found {
 			rest.readings, rest.fingerprints = append(rest.readings, b.readings[i]), append(rest.fingerprints, f)
+			rest.traits = append(rest.traits, b.traits[traitBytes*i:][:traitBytes]...)
 		}
 	}
 	return &rest

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/history"
 )
 
@@ -19,13 +21,15 @@ import (
 // correct would count its readings twice, and to replace a part that they only overlap would lose readings. So checkEarlier first looks at
 // all bins, and refuses files whose meaning is unclear. Then compare decides for each part as its bin is sent.
 
+// queriesAtOnce is how many one request for manifests may name.
+const queriesAtOnce = 10_000
+
 // earlier returns the distinct manifests of the target's bins, by start, from the first of starts through the last. The starts must be of
 // one day. It returns none under Cover, when all earlier imports are replaced.
 func (t *target) earlier(ctx context.Context, starts []int64) (map[int64][]api.Manifest, error) {
 	if t.covers() {
 		return nil, nil
 	}
-	const queriesAtOnce = 10_000
 	found := map[int64][]api.Manifest{}
 	for queries := range slices.Chunk(t.names, queriesAtOnce) {
 		manifests, err := t.cluster.Manifests(ctx, api.ManifestRequest{Queries: queries, FromMS: starts[0], ToMS: starts[len(starts)-1] + t.binMS})
@@ -59,7 +63,7 @@ func remade(m *api.Manifest, archived map[int64][]api.Manifest) bool {
 type comparison struct {
 	parts      []fingerprints // of each part, all that it has
 	lacked     []fingerprints // of each part, those that the files lack
-	contradict []int          // of each part that stays, how many of its readings the files have with another speed or position
+	contradict []int          // of each part that stays, how many of its readings the files have with other values
 	keep       []int          // the indexes of the parts that stay
 	repeats    fingerprints   // of the readings in the parts that stay
 	unread     fingerprints   // a made-up one for each part that stays, and has only unreadable rows
@@ -82,7 +86,7 @@ func (t *target) contradiction(readings int, startMS int64) error {
 	if readings == 0 {
 		return nil
 	}
-	return fmt.Errorf("the files give another speed or position to %d imported readings in the bin of %s, but lack others that came with those: "+
+	return fmt.Errorf("the files give another speed, position, heading, class or tag to %d imported readings in the bin of %s, but lack others that came with those: "+
 		"import the corrected files of that time together, or give --covers with the period of which these have all the readings", readings, t.show(startMS))
 }
 
@@ -101,13 +105,13 @@ func (t *target) match(ctx context.Context, b *bin, m *api.Manifest) (c comparis
 		like = samePosition // as in one file, where a vehicle may have several positions at one time
 	}
 	for i, part := range m.Parts {
-		var stored []byte
-		for _, e := range part.Fingerprints {
-			data, err := t.cluster.ReadNote(ctx, m.StartMS, e)
-			if err != nil {
-				return c, err
-			}
-			stored = append(stored, data...)
+		stored, err := t.read(ctx, m.StartMS, part.Fingerprints)
+		if err != nil {
+			return c, err
+		}
+		traits, err := t.read(ctx, m.StartMS, part.Traits)
+		if err != nil && client.StatusOf(err) != http.StatusNotFound { // A compactor of 0.10.0 removes a note that has only traits.
+			return c, err
 		}
 		if xxhash.Sum64(stored) != part.Checksum {
 			return c, fmt.Errorf("the store's fingerprints of the bin of %s are damaged, so it can only be replaced: give --covers", t.show(m.StartMS))
@@ -115,9 +119,9 @@ func (t *target) match(ctx context.Context, b *bin, m *api.Manifest) (c comparis
 		old := fingerprintsIn(stored)
 		different := old.without(own, identical)
 		lacked := different.without(own.without(old, identical), like)
-		kin := t.kinships[part.Import]
+		kin, relabelled := t.kinships[part.Import], withOtherTraits(old, traits, b)
 		if kin == namesakes {
-			different, lacked = old, old
+			different, lacked, relabelled = old, old, 0
 		}
 		c.parts, c.lacked, c.contradict = append(c.parts, old), append(c.lacked, lacked), append(c.contradict, 0)
 		// A part whose rows were all unreadable has no fingerprints, so only the rest of its import shows which vehicles it is from.
@@ -129,19 +133,30 @@ func (t *target) match(ctx context.Context, b *bin, m *api.Manifest) (c comparis
 		if t.Additional && part.UnreadSum != 0 { // Only parts that earlier releases stored need the guesses above.
 			anothers, lacksUnreadable = false, !b.accountsFor(part.UnreadSum, old)
 		}
-		c.same += len(old) - len(different)
+		c.same += len(old) - len(different) - relabelled
 		if len(lacked) == 0 && !anothers && !lacksUnreadable {
-			c.corrected += len(different)
+			c.corrected += len(different) + relabelled
 			continue
 		}
 		c.keep, c.repeats = append(c.keep, i), append(c.repeats, old.without(different, identical)...)
-		c.contradict[i] = len(different) - len(lacked)
+		c.contradict[i] = len(different) - len(lacked) + relabelled
 		if len(old) == 0 && unreadableRows(m, i) > 0 {
 			c.unread = append(c.unread, fingerprint(part.Import))
 		}
 	}
 	slices.Sort(c.repeats)
 	return c, nil
+}
+
+func (t *target) read(ctx context.Context, dayMS int64, extents []api.Extent) (all []byte, _ error) {
+	for _, e := range extents {
+		data, err := t.cluster.ReadNote(ctx, dayMS, e)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, data...)
+	}
+	return all, nil
 }
 
 // unreadableRows returns how many unreadable rows part i of a manifest had, at least. If the part does not state that, it is taken to have

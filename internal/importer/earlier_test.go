@@ -175,7 +175,7 @@ func TestFilesThatMayCorrectAnImportOrAddToItAreRefusedUntilThatIsSaid(t *testin
 	c.has("all", first, other)
 
 	c.refuse("--covers", first[:50], first[60:], other)
-	c.refuse("another speed or position to 1 imported", []row{{1, 1790, 6}}, drive(1, 1800, 3600, 5))
+	c.refuse("another speed, position, heading, class or tag to 1 imported", []row{{1, 1790, 6}}, drive(1, 1800, 3600, 5))
 	c.take(covering(0, 30*time.Minute), first[:20], first[70:])
 	c.has("all", first[:20], first[70:])
 }
@@ -203,7 +203,7 @@ func TestBinsWithoutUsableFingerprintsAreNotAddedTo(t *testing.T) {
 	c = newCluster(t)
 	c.take(nil, drive(1, -300, 0, 5))
 	for name, data := range c.files() {
-		if strings.HasSuffix(name, "-240") {
+		if strings.HasSuffix(name, "-300") {
 			must(0, c.Store.Write(t.Context(), name, append([]byte{^data[0]}, data[1:]...)))
 		}
 	}
@@ -280,5 +280,43 @@ func TestAnImportCountsThoughAnotherToItsBinsCrashesAtAnyPoint(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestACorrectedClassIsNeverTakenForARepeat(t *testing.T) {
+	c, all := newCluster(t), drive(1, 0, 900, 5)
+	c.take(nil, all)
+	asCars := func(rows []row) string { return strings.ReplaceAll(fileOf(rows), "bus", "car") }
+	if err := c.run(nil, asCars(all[10:70])).err; err == nil || !strings.Contains(err.Error(), "class or tag") {
+		t.Errorf("a correction of a part of a bin gives: %v", err)
+	}
+	if o := c.run(nil, asCars(all)); o.err != nil || o.Corrected != len(all) {
+		t.Errorf("%d readings are corrected: %v", o.Corrected, o.err)
+	}
+	c.want(t, map[string]string{"buses": "0 0 0"})
+}
+
+func TestFilesWithoutAClassReplaceTheBusesOfTheirTimeToo(t *testing.T) {
+	c, all := newCluster(t), drive(1, 0, 600, 5)
+	c.take(nil, all)
+	if o := c.run(covering(0, 10*time.Minute), strings.ReplaceAll(fileOf(all), "bus", "other")); o.err != nil || len(o.LackClasses) > 0 {
+		t.Errorf("it leaves out %v: %v", o.LackClasses, o.err)
+	}
+	if slices.ContainsFunc(c.bins("buses"), func(a history.Answer) bool { return a.Count > 0 }) {
+		t.Error("the replaced readings still count as buses")
+	}
+}
+
+func TestAThinnedReadingHasTheHeadingOfItsLastMetres(t *testing.T) {
+	text := []byte("vehicle,time,lon,lat,speed_mps\n")
+	for vehicle := range 100 {
+		for second := range 300 { // Each comes from far to the west, and then goes north along the street for 30 s.
+			east, north := min(second%60-30, 0), max(second%60-30, 0)
+			text = fmt.Appendf(text, "%d-%d,%d,%f,%f,22\n", vehicle, second/60, midnight.UnixMilli()+1000*int64(second), 0.01+0.0002*float64(east), 0.001+0.0002*float64(north))
+		}
+	}
+	o := newCluster(t).run(func(im *Importer) { im.ThinTo = 30 * time.Second }, string(text))
+	if o.err != nil || 10*o.Counted["north"] < 9*o.Counted["all"] {
+		t.Errorf("of %d readings on the street, %d go north: %v", o.Counted["all"], o.Counted["north"], o.err)
 	}
 }

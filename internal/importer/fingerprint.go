@@ -2,6 +2,7 @@ package importer
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -79,4 +80,36 @@ func fingerprintsIn(b []byte) fingerprints {
 		list = append(list, fingerprint(binary.LittleEndian.Uint64(b)))
 	}
 	return list
+}
+
+// A reading's traits are what its fingerprint leaves out: a byte that is a hash of its class and tag, and one that is a hash of its heading,
+// or 0 if it states none. They are stored too.
+const traitBytes = 2
+
+// appendTraits leaves the heading out unless it is as the file states it, since one that is filled in depends on the file's other rows.
+func appendTraits(traits []byte, r *reading.Reading, headingIsStated bool) []byte {
+	class, heading := r.Attributes.Class(), byte(0)
+	if class == unknownClass {
+		class = reading.Other
+	}
+	if headingIsStated && r.Attributes.Heading() != reading.NoHeading {
+		heading = byte(1 + r.Attributes.Heading()%255)
+	}
+	return append(traits, byte(xxhash.Sum64(binary.LittleEndian.AppendUint64([]byte{byte(class)}, uint64(r.Tag)))), heading)
+}
+
+// withOtherTraits returns how many fingerprints both lists have, but with traits that differ. It is 0 if the old ones' are not known.
+func withOtherTraits(old fingerprints, oldTraits []byte, b *bin) (n int) {
+	for i := 0; i < len(old) && len(oldTraits) == traitBytes*len(old); i++ {
+		first, found := slices.BinarySearch(b.fingerprints, old[i])
+		differs := found
+		for j := first; j < len(b.fingerprints) && b.fingerprints[j] == old[i]; j++ { // Two readings may have one fingerprint.
+			was, is := oldTraits[traitBytes*i:], b.traits[traitBytes*j:]
+			differs = differs && (was[0] != is[0] || was[1] != is[1] && was[1] != 0 && is[1] != 0)
+		}
+		if differs {
+			n++
+		}
+	}
+	return n
 }

@@ -19,9 +19,12 @@
 package importer
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -208,19 +211,57 @@ func readingOf(row *readfile.Row) reading.Reading {
 // Usable reports whether any row has been added that could be read.
 func (im *Importer) Usable() bool { return im.usable > 0 }
 
-// answerable returns the queries that filter only by fields which the files have. It lists the others in the result.
-func (im *Importer) answerable() (queries []*view.Query) {
-	for _, q := range im.queries {
+// answerable returns the queries that get the readings, and lists the others in the result. A query that filters by a field which the files
+// lack gets nothing, unless it has an earlier import of their time. That must be replaced or put in doubt, as the other queries' is.
+func (im *Importer) answerable(ctx context.Context, to Cluster) (queries []*view.Query, _ error) {
+	listOf := func(q *view.Query) *[]string {
 		switch {
-		case im.Usable() && needsHeading(q) && !im.hasHeadings:
-			im.result.LackHeadings = append(im.result.LackHeadings, q.ID)
-		case im.Usable() && needsClass(q) && !im.hasClasses:
-			im.result.LackClasses = append(im.result.LackClasses, q.ID)
-		case im.Usable() && q.NeedsTag() && !im.hasTags:
-			im.result.LackTags = append(im.result.LackTags, q.ID)
-		default:
+		case !im.Usable():
+		case needsHeading(q) && !im.hasHeadings:
+			return &im.result.LackHeadings
+		case needsClass(q) && !im.hasClasses:
+			return &im.result.LackClasses
+		case q.NeedsTag() && !im.hasTags:
+			return &im.result.LackTags
+		}
+		return nil
+	}
+	lacking := slices.DeleteFunc(slices.Clone(im.queries), func(q *view.Query) bool { return listOf(q) == nil })
+	imported := map[*view.Query]bool{}
+	for _, day := range byDay(im.starts()) {
+		if err := im.findImported(ctx, to, lacking, day, imported); err != nil {
+			return nil, err
+		}
+		lacking = slices.DeleteFunc(lacking, func(q *view.Query) bool { return imported[q] })
+	}
+	for _, q := range im.queries {
+		if list := listOf(q); list == nil || imported[q] {
 			queries = append(queries, q)
+		} else {
+			*list = append(*list, q.ID)
 		}
 	}
-	return queries
+	return queries, nil
+}
+
+// findImported marks the queries that have an earlier import in some bins of one day. A reply does not say which query has one, so it halves
+// the queries until that is clear. A query on a network must be asked about alone.
+func (im *Importer) findImported(ctx context.Context, to Cluster, queries []*view.Query, starts []int64, imported map[*view.Query]bool) error {
+	if len(queries) == 1 || len(queries) > 1 && len(queries) <= queriesAtOnce && !slices.ContainsFunc(queries, func(q *view.Query) bool { return q.Network != "" }) {
+		request := api.ManifestRequest{FromMS: starts[0], ToMS: starts[len(starts)-1] + im.binMS}
+		for _, q := range queries {
+			request.Queries = append(request.Queries, api.BatchQuery{ID: q.ID, FirstGeneration: q.Key})
+		}
+		earlier, err := to.Manifests(ctx, request)
+		if err != nil || len(earlier) == 0 {
+			return err
+		}
+	}
+	if half := len(queries) / 2; half > 0 {
+		return errors.Join(im.findImported(ctx, to, queries[:half], starts, imported), im.findImported(ctx, to, queries[half:], starts, imported))
+	}
+	for _, q := range queries {
+		imported[q] = true
+	}
+	return nil
 }

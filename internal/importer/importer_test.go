@@ -71,6 +71,8 @@ type cluster struct {
 	clock time.Duration // by which the gateway's is ahead
 	once  bool          // a batch that meets another is not made again
 
+	firstMap *api.NetworkMap // of the network, if that is not networkMap
+
 	retention time.Duration
 	tooLarge  int32 // batches that were refused for that
 }

@@ -31,6 +31,9 @@ func (im *Importer) equalizeIntervals() error {
 		if err != nil {
 			return err
 		}
+		if im.ThinTo > 0 && im.hasHeadings && im.mayLackHeading { // A heading comes from the rows just before, which are about to go.
+			im.fillHeadings(&bin{start: start, readings: rows}, inOrder(len(rows)))
+		}
 		named := thinner.Keep(slices.DeleteFunc(slices.Clone(rows), lacksVehicle), start, 0)
 		if measured {
 			meter.Note(named)
@@ -48,6 +51,14 @@ func (im *Importer) equalizeIntervals() error {
 			return err
 		}
 	}
-	im.result.Unequal = meter.Unequal()
+	im.result.Unequal, im.mayLackHeading = meter.Unequal(), im.mayLackHeading && im.ThinTo == 0
 	return nil
+}
+
+func inOrder(n int) []int32 {
+	indexes := make([]int32, n)
+	for i := range indexes {
+		indexes[i] = int32(i)
+	}
+	return indexes
 }

@@ -35,8 +35,11 @@ type Result struct {
 	TooOldToArchive int       `json:"too_old_to_archive,omitempty"` // rows
 
 	// By query.
-	Observed map[string]float64 `json:"observed,omitempty"` // the mean over its bins, if that is below 1
-	Recorded map[string]Unused  `json:"recorded,omitempty"` // what was not imported, because the cluster has recorded those bins itself
+	Unmatched map[string]int     `json:"unmatched,omitempty"` // readings that are on no road of the map that it began with
+	Observed  map[string]float64 `json:"observed,omitempty"`  // the mean over its bins, if that is below 1
+	Recorded  map[string]Unused  `json:"recorded,omitempty"`  // what was not imported, because the cluster has recorded those bins itself
+
+	Fragments map[string]int `json:"fragments,omitempty"` // bins that stay incomplete, since the query lacks another import of their time
 
 	// The queries that got nothing, because they filter by a field that no row has.
 	LackHeadings []string `json:"lack_headings,omitempty"`
@@ -61,7 +64,7 @@ type Unused struct {
 }
 
 func newResult() Result {
-	return Result{Counted: map[string]int{}, Observed: map[string]float64{}, Recorded: map[string]Unused{}, unobserved: map[string]float64{}}
+	return Result{Counted: map[string]int{}, Unmatched: map[string]int{}, Fragments: map[string]int{}, Observed: map[string]float64{}, Recorded: map[string]Unused{}, unobserved: map[string]float64{}}
 }
 
 // add notes what became of a batch. The starts of the bins that were recorded already are in order.

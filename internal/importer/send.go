@@ -19,6 +19,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/roads"
 )
 
 // requestBytes is about the most that a request carries. With its encoding, that is within what a token may send by default.
@@ -35,15 +36,16 @@ type Cluster interface {
 // A target is what the readings are imported into.
 type target struct {
 	*Importer
-	other         *target // the archive beside the queries, or the reverse; or nil
+	other         *target // the archive beside any queries, or the plain queries beside the archive; or nil
 	cluster       Cluster
 	names         []api.BatchQuery
 	oldestMS      int64
-	count         func(*bin) []history.Bin                      // one for each name
-	rows          func(*bin) []byte                             // nil unless it keeps the readings
-	onNetwork     func(*bin) ([]byte, history.Bin)              // for a query on a network, instead of count and rows
-	finish        func(ctx context.Context, hourMS int64) error // if set, it makes the files of an hour from the parts
-	repeatsTotals bool                                          // another target says how many bins and repeats there were
+	count         func(*bin) []history.Bin                                                 // one for each name
+	rows          func(*bin) []byte                                                        // nil unless it keeps the readings
+	onNetwork     func(*bin, *roads.Network) (rows []byte, all history.Bin, unmatched int) // for a query on a network, instead of count and rows
+	maps          *matchers                                                                // and its maps
+	finish        func(ctx context.Context, hourMS int64) error                            // if set, it makes the files of an hour from the parts
+	repeatsTotals bool                                                                     // another target says how many bins and repeats there were
 	note          func(updates []update, recorded map[string][]int64)
 
 	mostRows atomic.Int64 // of a request, once the gateway has found one too large
@@ -128,7 +130,11 @@ func (im *Importer) sendAll(ctx context.Context, starts []int64, targets []*targ
 // targets returns a target for each query on a network, then one for all other queries, and then the archive's. They share one limit on
 // requests.
 func (im *Importer) targets(ctx context.Context, to Cluster) (targets []*target, _ error) {
-	all := im.answerable()
+	all, err := im.answerable(ctx, to)
+	if err != nil {
+		return nil, err
+	}
+	var archive *target
 	im.queries = slices.DeleteFunc(slices.Clone(all), func(q *view.Query) bool { return q.Network != "" })
 	if len(im.queries) > 0 {
 		t := &target{Importer: im, cluster: to, oldestMS: im.oldestMS, count: newCounter(im.city, im.queries).count}
@@ -143,11 +149,10 @@ func (im *Importer) targets(ctx context.Context, to Cluster) (targets []*target,
 		targets = append(targets, t)
 	}
 	if im.archive != nil {
-		t, err := im.archiveTarget()
-		if err != nil {
+		if archive, err = im.archiveTarget(); err != nil {
 			return nil, err
 		}
-		targets = append(targets, t)
+		targets = append(targets, archive)
 	}
 	if len(targets) == 2 {
 		targets[0].other, targets[1].other = targets[1], targets[0]
@@ -161,7 +166,7 @@ func (im *Importer) targets(ctx context.Context, to Cluster) (targets []*target,
 		if err != nil {
 			return nil, err
 		}
-		t.repeatsTotals, repeatsTotals, targets = repeatsTotals, true, slices.Insert(targets, 0, t)
+		t.other, t.repeatsTotals, repeatsTotals, targets = archive, repeatsTotals, true, slices.Insert(targets, 0, t)
 	}
 	turns := make(chan struct{}, requestsAtOnce)
 	for _, t := range targets {
@@ -261,7 +266,7 @@ func (im *Importer) batches(starts []int64) (batches [][]int64) {
 			n := 0
 			for bytes, counts := 0, 0; n < len(rest); n++ {
 				counts += im.countBytes(rest[n])
-				bytes += bytesOfBin + fingerprintBytes*im.bins[rest[n]].rows()
+				bytes += bytesOfBin + (fingerprintBytes+traitBytes)*im.bins[rest[n]].rows()
 				if n > 0 && (bytes > requestBytes || counts > mostCountBytes || (n+1)*len(im.queries) > history.MaxBatchRows) {
 					break
 				}
@@ -324,7 +329,7 @@ func (t *target) sendBatch(ctx context.Context, starts []int64, bins []*bin) err
 func (t *target) writeNotes(ctx context.Context, dayMS int64, parts []*part) error {
 	var all []byte
 	for _, p := range parts {
-		all = append(append(all, p.fingerprints...), p.rows...)
+		all = append(append(append(all, p.fingerprints...), p.traits...), p.rows...)
 	}
 	var names []string
 	for data := range slices.Chunk(all, requestBytes) {
@@ -343,7 +348,7 @@ func (t *target) writeNotes(ctx context.Context, dayMS int64, parts []*part) err
 		return extents
 	}
 	for _, p := range parts {
-		p.Fingerprints, p.Rows = next(p.fingerprints), next(p.rows)
+		p.Fingerprints, p.Traits, p.Rows = next(p.fingerprints), next(p.traits), next(p.rows)
 	}
 	return nil
 }

@@ -10,14 +10,16 @@ import (
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/roads"
 )
 
 // A part is what some of a bin's readings give to each query.
 type part struct {
 	api.Part
-	fingerprints, rows []byte
-	counts             []history.Bin
-	fragment           bool
+	fingerprints, traits, rows []byte
+	unmatched                  int
+	counts                     []history.Bin
+	fragment                   bool
 }
 
 // An update is the plan for importing one bin into a target. own is the part made of all the files' readings of the bin. merges has an
@@ -39,12 +41,12 @@ type merge struct {
 	others   fingerprints // the readings of the kept parts that the files lack
 }
 
-func (t *target) newPart(b *bin) *part {
-	p := &part{fingerprints: b.fingerprints.bytes()}
+func (t *target) newPart(b *bin, matcher *roads.Network) *part {
+	p := &part{fingerprints: b.fingerprints.bytes(), traits: b.traits}
 	p.Part = api.Part{Import: t.id, ImportRows: t.usable, Checksum: xxhash.Sum64(p.fingerprints), Unreadable: new(uint32(b.unreadableRows())), UnreadSum: b.unreadSum}
 	if t.onNetwork != nil {
 		p.counts = make([]history.Bin, 1)
-		p.rows, p.counts[0] = t.onNetwork(b)
+		p.rows, p.counts[0], p.unmatched = t.onNetwork(b, matcher)
 	} else {
 		p.counts = t.count(b)
 		if t.rows != nil {
@@ -60,6 +62,7 @@ func (t *target) newPart(b *bin) *part {
 // newUpdate plans one bin's import, given the earlier manifests of this target and of the other target.
 //
 // A query may have missed an import that another query or the archive has had. Its bin is then made from the archive's rows, or else is a fragment.
+// A network's is always a fragment then, since its files are made from its own parts.
 func (t *target) newUpdate(ctx context.Context, b *bin, earlier, beside map[int64][]api.Manifest) (u update, _ error) {
 	u.bin = b
 	var others []fingerprints // of each manifest: its readings that the files lack
@@ -74,7 +77,11 @@ func (t *target) newUpdate(ctx context.Context, b *bin, earlier, beside map[int6
 		}
 		merged := merge{manifest: m.Name, keep: c.keep, others: c.others()}
 		if len(c.keep) > 0 && !b.noRows {
-			merged.added = t.newPart(b.without(c.repeats))
+			matcher, err := t.matcherFor(ctx, &m, c.keep)
+			if err != nil {
+				return u, err
+			}
+			merged.added = t.newPart(b.without(c.repeats), matcher)
 		}
 		u.merges, others = append(u.merges, merged), append(others, merged.others)
 		if c.same+c.corrected > u.same+u.corrected {
@@ -87,7 +94,7 @@ func (t *target) newUpdate(ctx context.Context, b *bin, earlier, beside map[int6
 		}
 		c, err := t.other.compare(ctx, b, &m)
 		others = append(others, c.others())
-		if err == nil && t.other.rows != nil && len(c.keep) > 0 && !b.noRows {
+		if err == nil && t.other.rows != nil && t.count != nil && len(c.keep) > 0 && !b.noRows {
 			err = t.countArchived(ctx, &u, &m, &c)
 		}
 		if err != nil {
@@ -100,7 +107,11 @@ func (t *target) newUpdate(ctx context.Context, b *bin, earlier, beside map[int6
 	if u.fromArchive {
 		u.own.fragment = lacksAny(others[len(others)-1])
 	} else {
-		u.own = t.newPart(b)
+		matcher, err := t.matcherFor(ctx, nil, nil)
+		if err != nil {
+			return u, err
+		}
+		u.own = t.newPart(b, matcher)
 		u.own.fragment = lacksAny(nil)
 	}
 	for i := range u.merges {

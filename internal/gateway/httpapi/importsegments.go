@@ -3,17 +3,19 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"net/http"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/networkfiles"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// networkQuery returns a standing query that is on a network and keeps history, or nil. It also gives the version that its imports are matched with.
+// networkQuery returns a standing query that is on a network and keeps history, or nil. It also gives the version that imports into its empty bins are matched with.
 func (b *backend) networkQuery(id string) (q *gateway.Query, version view.NetworkVersion, err error) {
 	err = b.do(func(node.Now) error {
 		q = b.standingQuery(id)
@@ -46,7 +48,7 @@ func (h *historyHandlers) segmentsImported(ctx context.Context, in *struct{ Body
 	if err != nil {
 		return nil, err
 	}
-	q, version, err := h.backend.networkQuery(in.Body.Query.ID)
+	q, first, err := h.backend.networkQuery(in.Body.Query.ID)
 	if err == nil && (q == nil || q.HistoryKey() != to.Queries[0].HistoryKey()) {
 		err = invalid("body.query", "query %q is not on a network", in.Body.Query.ID)
 	}
@@ -56,12 +58,23 @@ func (h *historyHandlers) segmentsImported(ctx context.Context, in *struct{ Body
 	firstMS := in.Body.StartMS / hourMS * hourMS
 	_, err = storeCharged(ctx, h, func(ctx context.Context, kept *history.History) (*struct{}, int, error) {
 		defer h.times.lock(firstMS, firstMS+hourMS-1)()
-		bytes, err := kept.WriteImportedSegments(ctx, to.archive.City, to.Queries[0], version, reading.SecondOf(firstMS), reading.SecondOf(firstMS+hourMS))
+		segmentsOf := func(version string) (int, error) {
+			m, err := networkfiles.Read(ctx, h.Store, version)
+			if errors.Is(err, fs.ErrNotExist) {
+				return 0, history.ErrRowsLost
+			} else if err != nil {
+				return 0, err
+			}
+			return m.Segments(), nil
+		}
+		bytes, err := kept.WriteImportedSegments(ctx, to.archive.City, to.Queries[0], first, segmentsOf, reading.SecondOf(firstMS), reading.SecondOf(firstMS+hourMS))
 		return nil, bytes, err
 	})
 	switch {
 	case errors.Is(err, history.ErrRowsLost):
 		err = refuse(http.StatusConflict, "body.start_ms", "%v", history.ErrRowsLost)
+	case errors.Is(err, history.ErrMixedMaps):
+		err = refuse(http.StatusConflict, "body.start_ms", "%v", err)
 	case errors.Is(err, history.ErrMalformed):
 		err = invalid("body.start_ms", "%v", history.ErrMalformed)
 	}

@@ -307,7 +307,8 @@ func (h *networkHandlers) get(ctx context.Context, in *Named) (*reply[api.Networ
 
 func (h *networkHandlers) getMap(ctx context.Context, in *struct {
 	Named
-	FirstOf string `query:"first_of" doc:"A query on the network that keeps history. The map is then the one that it began with, and that its imports are matched with."`
+	FirstOf string `query:"first_of" doc:"A query on the network that keeps history. The map is then the one that it began with, with which imports into empty bins are matched."`
+	Version string `query:"version" pattern:"^[0-9a-f]{16,64}$" doc:"An earlier version that the store still has, such as that of a bin to which an import adds."`
 }) (*huma.StreamResponse, error) {
 	n, err := h.get(ctx, &in.Named)
 	if err != nil {
@@ -320,7 +321,7 @@ func (h *networkHandlers) getMap(ctx context.Context, in *struct {
 		}
 		n.Body.Version = first.Version
 	}
-	m, err := h.history.mapOf(ctx, n.Body.Version)
+	m, err := h.history.mapOf(ctx, cmp.Or(in.Version, n.Body.Version))
 	if err != nil {
 		return nil, err
 	}
