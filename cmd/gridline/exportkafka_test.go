@@ -77,12 +77,12 @@ func (b *broker) newSink(topic string) *kafka.Sink {
 	return sink
 }
 
-// writeAnswers writes an answer for each of some seconds that end some time ago, dated as an export would have.
-func (b *broker) writeAnswers(topic string, partition int32, query string, seconds, perSecond int, ago time.Duration) {
+// writeAnswers writes an answer for each of some seconds up to a time, dated as an export would have.
+func (b *broker) writeAnswers(topic string, partition int32, query string, seconds, perSecond int, until time.Time) {
 	producer := must(kgo.NewClient(kgo.SeedBrokers(b.open), kgo.RecordPartitioner(kgo.ManualPartitioner())))
 	defer producer.Close()
 	var records []*kgo.Record
-	for at := time.Now().Add(-ago - time.Duration(seconds)*time.Second); len(records) < seconds*perSecond; at = at.Add(time.Second / time.Duration(perSecond)) {
+	for at := until.Add(-time.Duration(seconds) * time.Second); len(records) < seconds*perSecond; at = at.Add(time.Second / time.Duration(perSecond)) {
 		value := must(json.Marshal(api.Answer{Query: query, EndMS: at.UnixMilli()}))
 		records = append(records, &kgo.Record{Topic: topic, Partition: partition, Key: []byte(query), Value: value, Timestamp: at})
 	}
@@ -91,12 +91,12 @@ func (b *broker) writeAnswers(topic string, partition int32, query string, secon
 
 func TestAKafkaExportFitsItsTopicAndFindsWhereThatEnds(t *testing.T) {
 	t.Parallel()
-	b := startBroker(t)
+	b, now := startBroker(t), time.Now()
 	t.Run("a deleted query's windows are not due again", func(t *testing.T) {
 		b.createTopic("uneven", 2)
-		b.writeAnswers("uneven", 0, "deleted", 20, 1, time.Minute)
-		b.writeAnswers("uneven", 0, "busy", 60, 200, 0)
-		b.writeAnswers("uneven", 1, "quiet", 120, 1, 0)
+		b.writeAnswers("uneven", 0, "deleted", 20, 1, now.Add(-time.Minute))
+		b.writeAnswers("uneven", 0, "busy", 60, 200, now)
+		b.writeAnswers("uneven", 1, "quiet", 120, 1, now)
 		latest, dueAfter, err := b.newSink("uneven").Latest(t.Context(), map[string]kafka.Followed{"busy": {}, "quiet": {}}, 10*time.Second)
 		check(t, err)
 		if _, found := latest["deleted"]; !found && dueAfter.UnixMilli() < latest["busy"].EndMS-62_000 || dueAfter.UnixMilli() > latest["busy"].EndMS-9000 {
@@ -105,8 +105,8 @@ func TestAKafkaExportFitsItsTopicAndFindsWhereThatEnds(t *testing.T) {
 	})
 	t.Run("an export that was behind skips nothing", func(t *testing.T) {
 		b.createTopic("behind", 1)
-		b.writeAnswers("behind", 0, "roads", 60, 200, 0)
-		endMS := time.Now().Add(-30 * time.Second).UnixMilli()
+		b.writeAnswers("behind", 0, "roads", 60, 200, now)
+		endMS := now.Add(-30 * time.Second).UnixMilli()
 		check(t, b.newSink("behind").Write(t.Context(), []api.Answer{{Query: "lags", EndMS: endMS}}))
 		_, dueAfter, err := b.newSink("behind").Latest(t.Context(), map[string]kafka.Followed{"lags": {}, "roads": {}}, 10*time.Second)
 		if err != nil || dueAfter.UnixMilli() > endMS {
@@ -115,7 +115,7 @@ func TestAKafkaExportFitsItsTopicAndFindsWhereThatEnds(t *testing.T) {
 	})
 	t.Run("a tombstone hides no answer", func(t *testing.T) {
 		b.createTopic("tidied", 1)
-		b.writeAnswers("tidied", 0, "roads", 3, 1, 0)
+		b.writeAnswers("tidied", 0, "roads", 3, 1, now)
 		check(t, b.ProduceSync(t.Context(), &kgo.Record{Topic: "tidied", Key: []byte("roads\tclosed street")}).FirstErr())
 		if latest, _, err := b.newSink("tidied").Latest(t.Context(), map[string]kafka.Followed{"roads": {}}, time.Second); err != nil || len(latest) != 1 {
 			t.Errorf("it finds %v, %v", latest, err)

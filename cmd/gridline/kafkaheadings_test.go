@@ -45,11 +45,13 @@ func TestMovingVehiclesKeepTheirHeadingsThroughAnOutageOfTheStations(t *testing.
 	b := startBroker(t)
 	b.createTopic("moving", 4)
 	f, messages := b.feedOf(t, harness.Start(t, file, nil), "moving"), int64(0)
-	driveEast := func(from, to int) {
-		for second := from; second < to; second++ {
+	var began time.Time
+	driveEast := func(seconds int) {
+		for range seconds {
+			at := time.Now()
+			lon := f.box[0] + 0.001 + 25*at.Sub(began).Seconds()/(111_320*math.Cos(f.box[1]*math.Pi/180))
 			for vehicle := range vehicles {
-				lon := f.box[0] + 0.001 + 30*float64(second)/(111_320*math.Cos(f.box[1]*math.Pi/180))
-				f.publish(fmt.Appendf(nil, `{"vehicle":"%d","time_ms":%d,"lon":%f,"lat":%f,"speed_mps":30}`, vehicle, time.Now().UnixMilli(), lon, f.box[1]+0.001), time.Now())
+				f.publish(fmt.Appendf(nil, `{"vehicle":"%d","time_ms":%d,"lon":%f,"lat":%f,"speed_mps":25}`, vehicle, at.UnixMilli(), lon, f.box[1]+0.001), at)
 				messages++
 			}
 			check(t, f.Flush(t.Context()))
@@ -58,12 +60,13 @@ func TestMovingVehiclesKeepTheirHeadingsThroughAnOutageOfTheStations(t *testing.
 	}
 	f.source("")
 	f.awaitMembers(f.group, 1)
-	driveEast(0, 2)
+	began = time.Now()
+	driveEast(2)
 	f.awaitCommitted(t, messages)
 	for id := range city.StationID(4) {
 		f.cluster.Terminate(id.Name())
 	}
-	driveEast(2, seconds) // The live reader leaves the first of these to the backlog.
+	driveEast(seconds - 2) // The live reader leaves the first of these to the backlog.
 	for id := range city.StationID(4) {
 		check(t, f.cluster.Restart(id.Name()))
 	}

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// A reader that begins in the middle of a partition looks back for a tenth of late_s, and at most for longestLookBack.
+	// A reader that begins in the middle of a partition looks back for a tenth of late_s at most. It goes no further after longestLookBack,
+	// and where live readings would wait only for a few headings, it stops then even if it has read nothing.
 	longestLookBack = time.Second
 	// It reads firstLookBack messages, then lookBackFactor times as many, and so on up to lastLookBack.
 	firstLookBack, lookBackFactor, lastLookBack = 1 << 8, 16, 1 << 20
@@ -53,6 +54,11 @@ func (s *Source) takeOver(ctx context.Context, begins map[string]map[int32]kgo.O
 			ends[topicPartition{topic, number}] = begin.EpochOffset().Offset
 		}
 	}
+	if s.Thinner.Every == 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, longestLookBack)
+		defer cancel()
+	}
 	s.lookBack(ctx, ends, s.Thinner.Inherit)
 	return begins, nil
 }
@@ -60,8 +66,9 @@ func (s *Source) takeOver(ctx context.Context, begins map[string]map[int32]kgo.O
 // lookBack reads the messages before some offsets, ever further back until its time is over. It sends nothing, and shows their readings to see.
 // It returns a Filler that has followed the vehicles up to those offsets.
 func (s *Source) lookBack(ctx context.Context, ends map[topicPartition]int64, see func([]reading.Reading)) *track.Filler {
-	ctx, cancel := context.WithTimeout(ctx, min(longestLookBack, s.Stations.Schedule().Longest()/10))
+	ctx, cancel := context.WithTimeout(ctx, min(s.Stations.Schedule().Longest()/10, settleWithin))
 	defer cancel()
+	enough := time.Now().Add(longestLookBack)
 	r, unreported, followed := &reader{forget: func(string) { cancel() }}, NewTally(), new(track.Filler)
 	if s.connect(r) != nil {
 		return followed
@@ -96,6 +103,9 @@ func (s *Source) lookBack(ctx context.Context, ends map[topicPartition]int64, se
 		}
 		if len(passes) == 0 {
 			followed = r.headings
+		}
+		if n == firstLookBack {
+			defer time.AfterFunc(time.Until(enough), cancel).Stop()
 		}
 	}
 	return followed
