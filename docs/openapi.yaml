@@ -1236,6 +1236,12 @@ components:
           type:
             - array
             - "null"
+        last_reading_ms:
+          description: When a station last reported readings from senders to this leader. Absent if none has.
+          format: int64
+          type:
+            - integer
+            - "null"
         late_s:
           format: int64
           type: integer
@@ -1537,6 +1543,14 @@ components:
           description: Also change a query whose own bins are older than the retention. Those are kept like a deleted query's.
           type:
             - boolean
+            - "null"
+        written_ms:
+          description: Without moved_ms, the request is refused if the other cluster's bins end before this time.
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type:
+            - integer
             - "null"
       required:
         - cluster

@@ -34,6 +34,9 @@ func (c *backupCommand) Run(ctx context.Context, apiClient *client.Client) error
 	if err := b.AddAudit(ctx, apiClient); err != nil { // The queries must be saved even while the store is away.
 		fmt.Fprintf(os.Stderr, "The backup lacks some or all of the audit log: %v\n", err)
 	}
+	if until := b.RunUntil(); !until.IsZero() {
+		fmt.Fprintf(os.Stderr, "No readings are coming. Before a move, let the cluster run until %s, so that history has its last bin.\n", until.UTC().Format(time.RFC3339))
+	}
 	if c.File == "-" {
 		return b.Write(os.Stdout)
 	}
@@ -65,7 +68,7 @@ A shorter late_s is raised, and another cluster gets the bans, which both take t
 that it lacks, even those that were lifted since. Queries' waits are rounded up to this cluster's grace_ms plus whole seconds. The audit log is not restored.
 
 A query gets the history of the backed-up query with the same area, filters, weight and epsilon, so its id may be edited. If the old cluster ran on
-after the new one began, or the new one has run for over an hour, --moved is needed, and gives up the old cluster's later readings.
+after the new one began or stopped before its history was written, or the new one has run for over an hour, --moved is needed, and gives up the old cluster's later readings.
 A query with bins of its own from before the retention keeps those, unless --replace is given. A cluster that was founded as the city's first cannot continue another.`
 }
 

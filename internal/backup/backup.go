@@ -33,6 +33,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/version"
 )
 
@@ -51,6 +52,8 @@ type Backup struct {
 	Networks map[string]*api.NetworkMap `json:"networks,omitempty"`
 
 	Histories []History `json:"histories,omitempty"` // in order of generation; none in a backup of 0.7.0
+	// WrittenMS is how far the cluster's history must be written before another cluster takes it over.
+	WrittenMS int64 `json:"written_ms,omitempty"`
 
 	LateS         int   `json:"late_s,omitempty"`          // the running cluster's, which may have been raised above its city file's
 	LaterGracesMS []int `json:"later_graces_ms,omitempty"` // what backups before 0.10.0 have in place of LateS
@@ -92,6 +95,11 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 	}
 	if b.TimeZone, err = apiClient.TimeZone(ctx); err != nil {
 		return nil, err
+	}
+	if city, err := apiClient.City(ctx); err != nil {
+		return nil, err
+	} else if len(b.Histories) > 0 {
+		b.WrittenMS = mustBeWritten(&status.ClusterStatus, reading.Second(city.HistoryBinS)).Millis()
 	}
 	networks := newFolder()
 	if err := cmp.Or(networks.listNetworks(ctx, apiClient), networks.FetchMaps(ctx, apiClient)); err != nil {

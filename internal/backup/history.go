@@ -9,10 +9,13 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 )
 
 // A History says under which generation a query's bins are stored in its cluster's folder of the history store, and what they count.
@@ -48,6 +51,29 @@ func historiesOf(queries []api.Registered) (all []History) {
 	}
 	slices.SortFunc(all, func(a, b History) int { return cmp.Compare(a.Generation, b.Generation) })
 	return all
+}
+
+// mustBeWritten returns the second of arrival up to which a cluster must have written history, so that a move loses nothing that it could
+// have had. That is the end of the bins that are due. If the senders have stopped, as for a move, it is the end of all that their last bin needs.
+func mustBeWritten(s *api.ClusterStatus, bin reading.Second) reading.Second {
+	const silenceMS = 3000
+	if bin == 0 || len(s.Graces) == 0 {
+		return 0
+	}
+	times := schedule.New(s.Graces[0].GraceMS, 0, 0).Raised(reading.Second(s.LateS), 0)
+	due := times.Open(s.TimeMS-history.WriteTime.Milliseconds()) / bin * bin
+	if s.LateS == 0 || s.LastReadingMS == 0 || s.TimeMS < s.LastReadingMS+silenceMS {
+		return due
+	}
+	return max(due, times.ArrivalsEnd(reading.SecondOf(s.LastReadingMS)/bin*bin+bin, bin))
+}
+
+// RunUntil returns until when the cluster must run before a move, or the zero time if it need not wait.
+func (b *Backup) RunUntil() time.Time {
+	if until := time.UnixMilli(b.WrittenMS).Add(history.WriteTime); until.After(b.Taken) {
+		return until
+	}
+	return time.Time{}
 }
 
 // inOrder returns the queries' ids in the order in which they were registered, as far as that is known. Files of history are in that order.
@@ -96,7 +122,7 @@ func (a *restorer) takeOver(ctx context.Context) error {
 	if same, err := a.sameCluster(ctx); err != nil || same {
 		return err
 	}
-	done, err := a.client.ContinueHistory(ctx, api.Continuation{Cluster: a.Cluster, MovedMS: a.MovedMS, Masks: a.Masks})
+	done, err := a.client.ContinueHistory(ctx, api.Continuation{Cluster: a.Cluster, MovedMS: a.MovedMS, WrittenMS: a.WrittenMS, Masks: a.Masks})
 	a.result.History.Folders, a.result.History.Move = done.Folders, done.Move
 	for _, note := range done.Notes {
 		a.note("%s", note)
@@ -140,6 +166,9 @@ func (a *restorer) giveHistories(ctx context.Context) error {
 			return a.unlessRefused(err)
 		}
 		a.result.History.Queries += done.Queries
+		for _, note := range done.Notes {
+			a.note("%s", note)
+		}
 		for _, r := range done.Refused {
 			a.result.Refused = append(a.result.Refused, fmt.Sprintf("the history of query %q: %s", r.ID, r.Detail))
 		}

@@ -94,3 +94,12 @@ func TestItsOwnClusterGetsTheMasksThatItLacksAndIsToldOfTheBans(t *testing.T) {
 		t.Error("it has not set just the mask that was lost")
 	}
 }
+
+func TestABackupSaysHowFarHistoryMustBeWrittenForAMove(t *testing.T) {
+	for _, c := range []struct{ lastReading, now, want int64 }{{3100, 3520, 3600}, {3519, 3520, 3300}, {0, 3520, 3300}, {3100, 9100, 9000}} {
+		s := api.ClusterStatus{TimeMS: 1000 * c.now, LastReadingMS: 1000 * c.lastReading, LateS: 120, Graces: []api.Grace{{GraceMS: 500}}}
+		if got := mustBeWritten(&s, 300); int64(got) != c.want {
+			t.Errorf("%+v: it says %d", c, got)
+		}
+	}
+}

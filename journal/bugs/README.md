@@ -18,6 +18,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The upgrade from 0.9.0 lost bins of queries that had just been deleted or backfilled](the-upgrade-lost-bins-of-deleted-and-backfilled-queries.md)
 - [After a snapshot from before a raise of `late_s`, the archive could not be read](a-snapshot-left-the-archive-unreadable.md)
 - [After a snapshot was put back, the hourly backup replaced the one that was to be restored](a-backup-replaced-a-later-one.md)
+- [A move cut history short, in silence](a-move-cut-history-short.md)
+- [A late restore recorded nothing between the move and itself](a-late-restore-recorded-nothing-since-the-move.md)
+- [An old removal erased a restored query's new history](an-old-removal-erased-a-restored-querys-history.md)
 - [A move with a copy of the old cluster's folder left the old maps behind](a-move-left-the-old-maps-behind.md)
 - [A rule could not be restored once one of its segments had left the map](a-rule-on-a-closed-street-could-not-be-restored.md)
 - [A file that vanishes from the store is not reported](a-file-that-vanishes-is-not-reported.md) **Open.**

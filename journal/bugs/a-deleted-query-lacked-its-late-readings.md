@@ -4,7 +4,7 @@ Fixed. Lost data.
 
 **Found by** an independent check of clients' records.
 
-**How it showed.** A feed was 40 s late. All 3,000 readings of a bin were saved 15 s before the query was deleted, and the bin stayed `empty` and not `final` for good.
+**How it showed.** A feed was 40 s late. All 3,000 readings of a bin were saved 15 s before the query was deleted, and the bin stayed `empty` and not `final` for good. If such a query was restored after the retention, its last bins became `incomplete`.
 
 **Cause.** Recording ended with the last bin's own end, and history was cut off 30 s before the deletion.
 

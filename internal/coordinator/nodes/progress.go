@@ -13,8 +13,11 @@ import (
 // This file answers questions about groups from the last heartbeats of their members.
 
 // recordStation keeps a station's load, and notes which groups it leads.
-func (r *Registry) recordStation(m *Member, load *wire.StationLoad) {
+func (r *Registry) recordStation(now node.Now, m *Member, load *wire.StationLoad) {
 	m.Load = load
+	if load.Received > 0 {
+		r.LastReading = now.Mono
+	}
 	for _, g := range load.Groups {
 		if _, exists := r.view.Groups[g.Group]; exists && g.Leading {
 			r.leads[g.Group] = m.Station

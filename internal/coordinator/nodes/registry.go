@@ -117,6 +117,7 @@ type Registry struct {
 
 	LastArrival       time.Duration // when any node last became alive
 	LastMergerArrival time.Duration
+	LastReading       time.Duration // when a station last reported any from senders; 0 if none has in this term
 	nextAdmit         time.Duration // no node is admitted before then
 	lastTick          time.Duration
 	MostAlive         bool // more than half the stations are alive
@@ -234,7 +235,7 @@ func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
 	m.GatewayMemory, m.InTouch, m.InTouchMS, m.Archive = h.GatewayMemory, h.InTouch, h.InTouchMS, h.Archive
 	m.TimeZone, m.StoreFails, m.Webhooks, m.AlertLagMS = h.TimeZone, h.StoreFails, h.Webhooks, h.AlertLagMS
 	if h.Station != nil && !h.Station.Starting && m.Role == view.Station {
-		r.recordStation(m, h.Station)
+		r.recordStation(now, m, h.Station)
 	}
 	if h.Merger != nil {
 		m.Room, m.History = h.Merger.Room, h.Merger.History

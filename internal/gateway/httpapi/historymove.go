@@ -53,7 +53,7 @@ func (h *historyHandlers) takeoverOf(ctx context.Context, r *api.Continuation) (
 	} else if err := h.backend.catchUpToWrite(ctx); err != nil {
 		return nil, err
 	}
-	t := &succession.Takeover{Store: h.Store, Log: h.Log, Of: r.Cluster, Moved: reading.SecondOf(r.MovedMS)}
+	t := &succession.Takeover{Store: h.Store, Log: h.Log, Of: r.Cluster, Moved: reading.SecondOf(r.MovedMS), Written: reading.SecondOf(r.WrittenMS)}
 	err := h.backend.do(func(now node.Now) error {
 		t.Cluster, t.City, t.Now = h.backend.View().Cluster, h.backend.View().City, reading.SecondOf(h.backend.Millis(now))
 		return h.backend.Ready(now)
@@ -201,6 +201,14 @@ func (h *queryHandlers) giveHistories(ctx context.Context, t *succession.Takeove
 	}
 	var refused, mapless refusals
 	remade := t.City.Schedule.Retained(t.Now)
+	// since returns after when a query that continues a history records its bins. After a move that is from the move's end on.
+	since := func(q *view.Query) int64 {
+		if done.Move == nil {
+			return q.HistorySince()
+		}
+		return min(q.HistorySince(), done.Move.ToMS-1)
+	}
+	removed := 0
 	for _, asked := range r.Queries {
 		q, to := byID[asked.Query], earlier[asked.Query]
 		holder := byKey[to.Key]
@@ -213,7 +221,12 @@ func (h *queryHandlers) giveHistories(ctx context.Context, t *succession.Takeove
 			refused.add(asked.Query, unknownQuery("body.queries", asked.Query))
 		case to.Key == 0:
 		case q.HistoryKey() == to.Key:
+			if since(q) < q.HistorySince() {
+				give(q, view.Continuation{Key: to.Key, Since: since(q)})
+			}
 			done.Queries++
+		case slices.Contains(misfits.removed, to.Key): // Its new bins would be removed too, once the query is deleted.
+			removed++
 		case misfits.otherFilter[to.Key]:
 			refused.add(q.ID, refuse(http.StatusConflict, "body.queries",
 				"that history was recorded with other tags, filters or roads than the backup gives the query. An older gridline leaves out what it does not know: "+
@@ -228,9 +241,15 @@ func (h *queryHandlers) giveHistories(ctx context.Context, t *succession.Takeove
 			done.Queries++
 		default:
 			delete(byKey, q.HistoryKey())
-			give(q, view.Continuation{Key: to.Key, Since: cmp.Or(to.Since, q.HistorySince())})
+			give(q, view.Continuation{Key: to.Key, Since: cmp.Or(to.Since, since(q))})
 			done.Queries++
 		}
+	}
+	if removed > 0 {
+		done.Notes = append(done.Notes, fmt.Sprintf("%d queries begin a new history, since theirs was removed.", removed))
+	}
+	if done.Move != nil && done.Move.ToMS < remade.Millis() && len(changes) > 0 {
+		done.Notes = append(done.Notes, "The stations no longer keep the time just after the move, so history may lack its bins.")
 	}
 	before := len(refused)
 	err = h.storeContinuations(ctx, changes, &refused)
@@ -240,6 +259,7 @@ func (h *queryHandlers) giveHistories(ctx context.Context, t *succession.Takeove
 
 // misfits are what the store says against some histories, by their keys.
 type misfits struct {
+	removed     []uint64
 	otherFilter map[uint64]bool
 	lostMaps    map[uint64]string // a version that its bins name
 }
@@ -255,6 +275,9 @@ func (h *historyHandlers) misfitsOf(ctx context.Context, earlier map[string]view
 	}
 	maps.DeleteFunc(onNetworks, func(_ uint64, is bool) bool { return !is })
 	return useStore(ctx, h, func(ctx context.Context, kept *history.History) (m misfits, err error) {
+		if m.removed, err = kept.Tombstones(ctx); err != nil {
+			return m, err
+		}
 		m.otherFilter, err = kept.CountOtherwise(ctx, queries)
 		if err == nil && len(onNetworks) > 0 {
 			m.lostMaps, err = kept.LostMaps(ctx, onNetworks)

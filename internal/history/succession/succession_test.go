@@ -23,6 +23,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/past"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -280,4 +281,18 @@ func TestWhatDoesNotFitIsRefused(t *testing.T) {
 		t.Errorf("another city's archive is read: %v (%v)", days, err)
 	}
 	wantRefusal(t, c.takeOver("unrelated", startOf(1), 0), "no second one")
+}
+
+func TestAHistoryThatWouldBeCutShortIsRefusedUntilTheOperatorGivesUpTheRest(t *testing.T) {
+	files := &memfiles.Store{}
+	newCluster(t, files, "old", midnight).record(0, 5, 6)
+	c := newCluster(t, files, "new", startOf(4))
+	plan := func(written, moved reading.Second) error {
+		_, err := (&succession.Takeover{Store: files, Cluster: c.view.Cluster, City: c.view.City, Of: "old", Now: startOf(4), Written: written, Moved: moved}).Plan(t.Context())
+		return err
+	}
+	wantRefusal(t, plan(startOf(3), 0), "need them up to")
+	harness.Check(t, errors.Join(plan(startOf(2), 0), plan(startOf(3), startOf(4))))
+	c.view.Cluster.First, c.view.City.Schedule = startOf(2)-50, schedule.New(60_000, 60, 60)
+	wantRefusal(t, plan(0, 0), "a grace before its start")
 }

@@ -47,6 +47,8 @@ type Takeover struct {
 	Of    string         // the cluster that was backed up. It may have been continued since.
 	Now   reading.Second // by the cluster's clock
 	Moved reading.Second // unless 0, an operator's word that the senders have sent everything here since then
+
+	Written reading.Second // how far the backup says that the bins must reach
 }
 
 // A Plan is what a cluster is to continue.
@@ -151,7 +153,13 @@ func (t *Takeover) addFolder(ctx context.Context, p *Plan, owner string) error {
 	end, first := max(binsEnd, archiveEnd), t.Cluster.First
 	switch {
 	case t.Moved != 0:
-	case end > first+reading.Second(t.City.Schedule.First()/time.Second)+1: // A cluster's first second is a grace before its start.
+	case binsEnd != 0 && binsEnd < t.Written:
+		return refusef("the bins of cluster %s end at %s, and its saved readings need them up to %s. Start it again until \"gridline status\" reports nothing about history and that time has passed, "+
+			"or finish copying its folder; then %s. Or give those readings up, and say with --moved since when the senders have sent everything here", owner, date(binsEnd), date(t.Written), startAnew)
+	case end > first+1 && end <= first+reading.Second(t.City.Schedule.First()/time.Second)+1:
+		return refusef("this cluster began a grace before its start, at %s, which would cut off what cluster %s stored until %s: start it on empty folders again once a grace has passed since then. "+
+			"Or give that up with --moved", date(first), owner, date(end))
+	case end > first+1:
 		return refusef("cluster %s ran on after this one began at %s, and one history has one owner at a time: %s. "+
 			"Or give up what it stored from then until %s, and say with --moved since when the senders have sent everything here", owner, date(first), startAnew, date(end))
 	case t.Now-first > longestUnstated:
