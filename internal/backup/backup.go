@@ -96,11 +96,11 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 	if b.TimeZone, err = apiClient.TimeZone(ctx); err != nil {
 		return nil, err
 	}
-	if city, err := apiClient.City(ctx); err != nil {
+	city, err := apiClient.City(ctx)
+	if err != nil {
 		return nil, err
-	} else if len(b.Histories) > 0 {
-		b.WrittenMS = mustBeWritten(&status.ClusterStatus, reading.Second(city.HistoryBinS)).Millis()
 	}
+	b.WrittenMS = mustBeWritten(&status.ClusterStatus, list.Queries, reading.Second(city.HistoryBinS)).Millis()
 	networks := newFolder()
 	if err := cmp.Or(networks.listNetworks(ctx, apiClient), networks.FetchMaps(ctx, apiClient)); err != nil {
 		return nil, err

@@ -16,6 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // A History says under which generation a query's bins are stored in its cluster's folder of the history store, and what they count.
@@ -55,17 +56,26 @@ func historiesOf(queries []api.Registered) (all []History) {
 
 // mustBeWritten returns the second of arrival up to which a cluster must have written history, so that a move loses nothing that it could
 // have had. That is the end of the bins that are due. If the senders have stopped, as for a move, it is the end of all that their last bin needs.
-func mustBeWritten(s *api.ClusterStatus, bin reading.Second) reading.Second {
+// It returns 0 if no query has had a bin yet.
+func mustBeWritten(s *api.ClusterStatus, queries []api.Registered, bin reading.Second) (end reading.Second) {
 	const silenceMS = 3000
 	if bin == 0 || len(s.Graces) == 0 {
 		return 0
 	}
-	times := schedule.New(s.Graces[0].GraceMS, 0, 0).Raised(reading.Second(s.LateS), 0)
-	due := times.Open(s.TimeMS-history.WriteTime.Milliseconds()) / bin * bin
-	if s.LateS == 0 || s.LastReadingMS == 0 || s.TimeMS < s.LastReadingMS+silenceMS {
-		return due
+	firstBin := view.NoHold
+	for i := range queries {
+		if keepsHistory(&queries[i].Query) {
+			firstBin = min(firstBin, reading.SecondOf(queries[i].CreatedMS)/bin*bin+bin)
+		}
 	}
-	return max(due, times.ArrivalsEnd(reading.SecondOf(s.LastReadingMS)/bin*bin+bin, bin))
+	times := schedule.New(s.Graces[0].GraceMS, 0, 0).Raised(reading.Second(s.LateS), 0)
+	if due := times.Open(s.TimeMS-history.WriteTime.Milliseconds()) / bin * bin; due > firstBin {
+		end = due
+	}
+	if lastBin := reading.SecondOf(s.LastReadingMS) / bin * bin; s.LateS > 0 && lastBin >= firstBin && s.TimeMS >= s.LastReadingMS+silenceMS {
+		end = max(end, times.ArrivalsEnd(lastBin+bin, bin))
+	}
+	return end
 }
 
 // RunUntil returns until when the cluster must run before a move, or the zero time if it need not wait.

@@ -96,9 +96,11 @@ func TestItsOwnClusterGetsTheMasksThatItLacksAndIsToldOfTheBans(t *testing.T) {
 }
 
 func TestABackupSaysHowFarHistoryMustBeWrittenForAMove(t *testing.T) {
-	for _, c := range []struct{ lastReading, now, want int64 }{{3100, 3520, 3600}, {3519, 3520, 3300}, {0, 3520, 3300}, {3100, 9100, 9000}} {
+	for _, c := range []struct{ created, lastReading, now, want int64 }{
+		{10, 3100, 3520, 3600}, {10, 3519, 3520, 3300}, {10, 0, 3520, 3300}, {10, 3100, 9100, 9000}, {3050, 3100, 3520, 0},
+	} {
 		s := api.ClusterStatus{TimeMS: 1000 * c.now, LastReadingMS: 1000 * c.lastReading, LateS: 120, Graces: []api.Grace{{GraceMS: 500}}}
-		if got := mustBeWritten(&s, 300); int64(got) != c.want {
+		if got := mustBeWritten(&s, []api.Registered{{CreatedMS: 1000 * c.created}}, 300); int64(got) != c.want {
 			t.Errorf("%+v: it says %d", c, got)
 		}
 	}

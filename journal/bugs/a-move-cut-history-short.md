@@ -11,6 +11,8 @@ Fixed. Lost data.
 **Fix.** A backup states how far the bins must reach: what is due or, once the senders have stopped, all that their last bin needs. The command says until when to let the cluster run.
 A restore refuses a folder that ends sooner, or that the new cluster's first grace would cut, while the old cluster can still finish. `--moved` gives up the rest, as after a disaster.
 
+The first version also refused a young cluster that had only imported bins, which a long test showed. Nothing is demanded before some query has had a bin.
+
 **Cost.** Such a restore needs `--moved`, or another start of both clusters. Backups of 0.10.0 state nothing. The check goes by the newest bin, so it does not see some queries' bins that wait for an absent station, which only the status reports.
 
 **Tests.** `TestAHistoryThatWouldBeCutShortIsRefusedUntilTheOperatorGivesUpTheRest`, `TestABackupSaysHowFarHistoryMustBeWrittenForAMove`.
