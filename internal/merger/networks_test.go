@@ -84,6 +84,22 @@ func TestALongWindowOfANetworkKeepsItsBoundThroughEveryRounding(t *testing.T) {
 	}
 }
 
+func TestTheReadingsThatOnlyABinStillNeedsAreRoundedTogether(t *testing.T) {
+	t.Parallel()
+	w, a := newNetworkHarness(t, options{seed: 20, bin: 100}, 0)
+	w.hot = 600
+	r := a.addQuery(view.Spec{Window: 4, Refresh: 2, Epsilon: 0.05})
+	first := int(r.FirstBin(100) - origin)
+	w.run(float64(first + 25))
+	early := r.usage.Bytes
+	w.run(70)
+	if late := r.usage.Bytes; late > 2*early {
+		t.Errorf("the query held %d bytes after a quarter of its bin, and holds %d near its end", early, late)
+	}
+	w.run(30)
+	a.wantHistory(r, first+100)
+}
+
 func TestOnlyTheSegmentsNearAMissingStationAreIncomplete(t *testing.T) {
 	t.Parallel()
 	w, a := newNetworkHarness(t, options{seed: 2}, 0)

@@ -20,7 +20,7 @@
 //   - A read is some seconds and cells that some series have not counted yet. A gap is what a read's block turned out to lack, which
 //     becomes a new read, and a hole is a read as it affects one window.
 //   - A lot is either a run, which lists its readings exactly, or a rounded block (package keyed). A loose lot may be rounded again,
-//     and a firm one may not.
+//     and a firm one only with the other steps of its bin.
 //   - A piece is a fixed range of a table's segments, the unit in which tables are computed and sent.
 //   - A ledger records which of a query's bins the store lacks, and a remake is a temporary query that makes them.
 package network

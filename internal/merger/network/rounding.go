@@ -68,6 +68,10 @@ func (s *series) round() {
 	var fullest *class
 	var allRuns, mostRuns int
 	for _, c := range s.classes {
+		if lots := s.pastStepsOf(c, worthwhile); lots != nil {
+			s.replace(c.Key, lots, firmShare)
+			return
+		}
 		settled, loose := c.Step+s.query.step <= s.settled, sizeOf(c.loose)
 		if settled && loose >= worthwhile && loose >= sizeOf(c.firm)/2 {
 			s.replace(c.Key, slices.Clone(c.loose), firmShare)
@@ -96,6 +100,22 @@ func (s *series) round() {
 	s.replace(fullest.Key, lots, looseShare)
 }
 
+// pastStepsOf returns all lots of a class, if it has the steps that have left the windows of a bin that is still open, and enough of them
+// have come since they were last made one. Apart, the steps of a short window would take many times what the window does.
+func (s *series) pastStepsOf(c *class, worthwhile int) []*tally.Lot {
+	if c.Cutoff != 0 || c.Step != c.Arrival || s.query.cutoff() >= c.Arrival+s.binLength {
+		return nil
+	}
+	lots, largest := slices.Concat(c.firm, c.loose), 0
+	for _, l := range lots {
+		largest = max(largest, l.Size())
+	}
+	if sizeOf(lots)-largest < max(worthwhile, largest/2) {
+		return nil
+	}
+	return lots
+}
+
 func runsAmong(lots []*tally.Lot) []*tally.Lot {
 	return slices.DeleteFunc(slices.Clone(lots), func(l *tally.Lot) bool { return l.Run == nil })
 }
@@ -115,7 +135,7 @@ func smallRunsAmong(lots []*tally.Lot) []*tally.Lot {
 	return slices.DeleteFunc(small, func(l *tally.Lot) bool { return l.Size() > bytes/4 })
 }
 
-// replace begins to make one lot of some of a class's loose lots, rounded to a share of the query's bound. With a share of 0 it joins
+// replace begins to make one lot of some of a class's lots, rounded to a share of the query's bound. With a share of 0 it joins
 // them without rounding, and they must be runs. The old lots stay in use until the new one is ready.
 func (s *series) replace(key tally.Key, lots []*tally.Lot, share float64) {
 	sum := tally.NewLot(key)
@@ -134,7 +154,8 @@ func (s *series) replace(key tally.Key, lots []*tally.Lot, share float64) {
 		if c == nil {
 			return
 		}
-		c.loose = slices.DeleteFunc(c.loose, func(l *tally.Lot) bool { return slices.Contains(lots, l) })
+		isReplaced := func(l *tally.Lot) bool { return slices.Contains(lots, l) }
+		c.loose, c.firm = slices.DeleteFunc(c.loose, isReplaced), slices.DeleteFunc(c.firm, isReplaced)
 		if share == firmShare {
 			c.firm = append(c.firm, sum)
 		} else {

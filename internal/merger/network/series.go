@@ -32,8 +32,8 @@ type series struct {
 	summing *task
 }
 
-// A class is the lots that count in exactly the same future windows and bins, and so may be merged. Its firm lots are not rounded
-// again, since they have little of the bound left.
+// A class is the lots that count in exactly the same future windows and bins, and so may be merged. Its firm lots may have
+// little of the bound left, so they are rounded again only if they are many steps of one bin.
 type class struct {
 	tally.Key
 	loose, firm []*tally.Lot
@@ -119,6 +119,9 @@ func (s *series) classOf(of tally.Key) *class {
 	}
 	if s.ended || key.Cutoff == 0 && key.Arrival == 0 {
 		return nil
+	}
+	if key.Cutoff == 0 { // Only windows tell a bin's steps apart.
+		key.Step = floorTo(key.Step, s.binLength)
 	}
 	i, found := slices.BinarySearchFunc(s.classes, key, func(c *class, key tally.Key) int {
 		return cmp.Or(cmp.Compare(c.Step, key.Step), cmp.Compare(c.Cutoff, key.Cutoff), cmp.Compare(c.Arrival, key.Arrival))
