@@ -95,11 +95,14 @@ func (c *cluster) checkWholeCopy(m *machine, v *view.View) {
 				if has(m, groupSecond{id, at}) {
 					continue
 				}
-				for _, other := range c.all(view.Station) {
-					if n, listed := v.Nodes[other.Name]; listed && !n.Banned && !other.lost && has(other, groupSecond{id, at}) {
-						c.violation("%s is healthy, but its disk lacks second %d of group %d, which %s has", m.Name, at-v.Cluster.First, id, other.Name)
-						return
-					}
+				holders := slices.DeleteFunc(c.all(view.Station), func(other *machine) bool {
+					n, listed := v.Nodes[other.Name]
+					return !listed || n.Banned || other.lost || !has(other, groupSecond{id, at})
+				})
+				// If several disks were lost at once, the frame's digest may be lost too, and one station's word for a frame is not taken.
+				if len(holders) > 1 || len(holders) == 1 && !c.disksLost {
+					c.violation("%s is healthy, but its disk lacks second %d of group %d, which is on %v", m.Name, at-v.Cluster.First, id, names(holders...))
+					return
 				}
 			}
 		}
