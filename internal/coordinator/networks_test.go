@@ -129,3 +129,28 @@ func TestANetworkForgetsNoMapWhileHistoryHoldsTheFramesOfItsBins(t *testing.T) {
 	w.Run(time.Minute)
 	w.expect(nil, putTown("", "one more", 10))
 }
+
+func TestATokenHasNoMoreNetworksOrQueriesOnThemThanItLeavesFree(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.Run(5 * time.Second)
+	w.expect(nil, putTown("", "first", 10))
+	for _, c := range []struct {
+		owner             string
+		networks, queries int
+	}{{"user:ann", 31, 32}, {"user:bob", 16, 16}, {"", 16, 16}} {
+		networks, queries := 0, 0
+		for i := range 40 {
+			put, q := putTown(c.owner, "first", 10), testQuery(fmt.Sprint("q", c.owner, i))
+			put.PutNetwork.Name, q.Network, q.Owner = q.ID, "town", c.owner
+			if w.leader.ask(put).Failure == nil {
+				networks++
+			}
+			if w.put(q)[0].Failure == nil {
+				queries++
+			}
+		}
+		if networks != c.networks || queries != c.queries {
+			t.Errorf("%q got %d networks and %d queries, want %d and %d", c.owner, networks, queries, c.networks, c.queries)
+		}
+	}
+}

@@ -103,3 +103,7 @@ const (
 // BlockPatience is how long a merger waits for a station, before it tells a gateway that some readings are out of reach.
 // That is time to try each member of a group. The gateway must wait longer.
 const BlockPatience = 4 * time.Second
+
+// LeavesEnough reports whether a token may take one more of some places that all tokens share, of which it has own and all have taken.
+// It may have no more than it leaves free, so that no token, and no few tokens, keep the others out.
+func LeavesEnough(own, taken, places int) bool { return own+1 <= places-(taken+1) }

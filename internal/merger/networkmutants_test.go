@@ -26,7 +26,7 @@ var networkBugs = []networkBug{
 	{"unmatched-readings-count-on-both-sides", "roads/tally", "hour := past.HourOf(e.From)", "own = true", "TerritoriesShareANetworksSegments"},
 	{"only-a-segments-first-cell-can-be-missing", "roads/tally", "cells := a.reach.Cells(s)\n\tif len(cells) == 0 {\n\t\treturn sum\n\t}", "cells = cells[:1]", "OnlyTheSegmentsNearAMissingStation"},
 	{"a-second-read-counts-everything-again", "merger/network", "func (r *read) takes(gaps []secondGaps) tally.Takes {", "return nil", "RandomFaultsCostANetwork"},
-	{"masked-readings-count", "merger/network", "func (a *arrival) count(c *city.City, masks map[city.StationID]view.Masks, counters map[*series]*tally.Counter) []*read {", "masks = nil", "AMaskMakesItsSegments"},
+	{"masked-readings-count", "merger/network", "func (a *arrival) count(c *city.City, masks map[city.StationID]view.Masks, counters map[*series]*tally.Counter, timed func(*tally.Region, func() int)) []*read {", "masks = nil", "AMaskMakesItsSegments"},
 	{"a-new-version-answers-at-once", "merger/network", "s := q.seriesOf(version.Version)", "if s != nil { s = q.series[len(q.series)-1] }", "NoWindowMixesTwoVersions"},
 	{"a-bin-lacks-no-segment", "history", "covers, missing := batch.region.Covers(piece), batch.missing()", "missing = new(tally.Conditions)", "AStationThatIsAwayCostsOnlyTheBins"},
 	{"a-lost-piece-is-not-sent-again", "merger/network", "func (s *subscriber) noteOverdue(now node.Now) {", "return", "EveryPieceOfATable"},

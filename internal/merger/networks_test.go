@@ -486,3 +486,17 @@ func TestANetworkQueryTakesNoMoreMemoryWhileTheStoreIsAway(t *testing.T) {
 	w.run(30)
 	a.wantHistory(r, 140)
 }
+
+// The clock makes the matching seem costly in some jobs and cheap in others, so the queries change lanes all the time.
+func TestAQueryWhoseMatchingIsCostlyStillCountsEachReadingOnce(t *testing.T) {
+	t.Parallel()
+	w, a := newNetworkHarness(t, options{seed: 12}, 0)
+	w.useClock(func() time.Duration { return time.Duration(w.rand.IntN(12)) * time.Millisecond })
+	w.config.Cores = 16
+	w.start("a")
+	queries := []*record{a.addQuery(view.Spec{Window: 10, Refresh: 5}), a.addQuery(view.Spec{Window: 7, Refresh: 1})}
+	w.run(62)
+	for _, r := range queries {
+		a.wantComplete(r, 20, 55, 1500*time.Millisecond)
+	}
+}

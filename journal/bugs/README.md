@@ -649,6 +649,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Other broken promises
 
+- [One token's dense maps starved the city's own network, and cost it nothing](dense-maps-starved-the-other-networks.md)
+- [One token could take all networks, queries on them and rules with selectors](a-token-could-take-every-network.md)
 - [A retired group held up every later raise of `late_s`](a-retired-group-held-up-every-raise.md)
 - [A raise of `late_s` made expired readings `unknown`](a-raise-made-expired-readings-unknown.md)
 - [The first episode of a long outage was posted among later ones](the-first-episode-of-an-outage-lost-its-turn.md)

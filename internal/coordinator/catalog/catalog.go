@@ -143,7 +143,7 @@ func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, ends uint
 		return control.PutResult{Failure: control.ErrOverLimit.WithDetail("token %q is at its limit: query_cost is %d, its queries cost %d, and this one costs %d",
 			q.Owner, quota.limit, quota.spent, q.Cost)}
 	}
-	created, refusal := c.admitOnNetwork(b, &q, created)
+	created, refusal := c.admitOnNetwork(b, &q, quota, created)
 	if refusal != nil {
 		return control.PutResult{Failure: refusal}
 	}

@@ -53,6 +53,8 @@ func (c *Catalog) PutNetwork(now node.Now, b *state.Batch, put *control.NetworkP
 		return &n, false, nil
 	case put.Forbidden(n) != nil:
 		return nil, false, put.Forbidden(n)
+	case isNew && !put.Administers && !leavesNetworks(networks, put.Owner):
+		return nil, false, overShare(put.Owner, "networks", maxNetworks)
 	case isNew:
 		n.Name, n.Owner, n.Deleted = put.Name, put.Owner, false
 	}
@@ -86,6 +88,24 @@ func (c *Catalog) PutNetwork(now node.Now, b *state.Batch, put *control.NetworkP
 	}
 	state.Put(&b.Records, view.NetworkPrefix+n.Name, n.Encode())
 	return &n, isNew, nil
+}
+
+// leavesNetworks reports whether an owner may have one more network. The root always may.
+func leavesNetworks(networks map[string]view.Network, owner string) bool {
+	own, taken := 0, 0
+	for _, n := range networks {
+		if n.Exists() {
+			taken++
+		}
+		if n.Exists() && n.Owner == owner {
+			own++
+		}
+	}
+	return owner == "" || limits.LeavesEnough(own, taken, maxNetworks)
+}
+
+func overShare(owner, what string, places int) *control.Failure {
+	return control.ErrOverLimit.WithDetail("a cluster has room for %d %s, and token %q may have no more of them than it leaves free; an administrator may", places, what, owner)
 }
 
 // makeRoomForNetwork drops the row of a deleted network, if there are too many with the new one.
@@ -127,7 +147,7 @@ func queriesOn(b *state.Batch, network string) []*view.Query {
 // admitOnNetwork refuses a query on a network that does not exist, or one too many on networks. Otherwise it sets the query's
 // estimate of memory from the network. It returns the time at which the query counts as made, which is not before the network's
 // newest version was.
-func (c *Catalog) admitOnNetwork(b *state.Batch, q *view.Query, created int64) (int64, *control.Failure) {
+func (c *Catalog) admitOnNetwork(b *state.Batch, q *view.Query, quota *quota, created int64) (int64, *control.Failure) {
 	if q.Network == "" {
 		return created, nil
 	}
@@ -135,8 +155,14 @@ func (c *Catalog) admitOnNetwork(b *state.Batch, q *view.Query, created int64) (
 	if !known || n.Deleted {
 		return 0, control.ErrInvalid.WithDetail("network: there is no network %q", q.Network)
 	}
-	if others := b.Queries.OnNetworks(); q.Changed == nil && len(others) >= maxNetworkQueries {
+	others := b.Queries.OnNetworks()
+	own := slices.DeleteFunc(slices.Clone(others), func(other *view.Query) bool { return other.Owner != q.Owner })
+	switch {
+	case q.Changed != nil:
+	case len(others) >= maxNetworkQueries:
 		return 0, control.ErrOverLimit.WithDetail("the cluster has %d queries on networks already%s", maxNetworkQueries, withDeleted(b))
+	case quota.shares && !limits.LeavesEnough(len(own), len(others), maxNetworkQueries):
+		return 0, overShare(q.Owner, "queries on networks", maxNetworkQueries)
 	}
 	q.Memory = n.Newest().MatcherBytes + n.Newest().WindowBytes(&q.Spec)
 	return max(created, n.Newest().CreatedMS), nil

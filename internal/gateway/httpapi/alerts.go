@@ -16,6 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/gateway/alert"
 	"github.com/gridline/gridline/internal/gateway/alert/ruler"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -112,13 +113,13 @@ func (h *alertHandlers) checkMatches(ctx context.Context, id string, r *api.Rule
 		return invalid("body.query", "query %q leaves out slow readings, so it shows no queues", r.Query)
 	}
 	others := slices.DeleteFunc(h.list(), func(a api.Alert) bool { return a.Matches == nil || a.ID == id })
-	principal, all, own := access.PrincipalOf(ctx), places, places
+	principal, all, own, ownRules := access.PrincipalOf(ctx), places, places, 0
 	principal.RunExpensive(func() {
 		for _, a := range others {
 			_, n := matching(&a.Rule)
 			all += n
 			if a.Owner == principal.Name {
-				own += n
+				own, ownRules = own+n, ownRules+1
 			}
 		}
 	})
@@ -126,6 +127,10 @@ func (h *alertHandlers) checkMatches(ctx context.Context, id string, r *api.Rule
 		return refuse(http.StatusTooManyRequests, "body.selector", "there may be %d rules with selectors or on networks, which match %d queries and segments in all", maxSelectorRules, maxMatches)
 	} else if principal.Limited() && own > principal.Limits.Followed {
 		return principal.Exceeds("followed", principal.Limits.Followed)
+	}
+	if old, _ := h.find(id); old.Matches == nil && !principal.Has(Administer) && !limits.LeavesEnough(ownRules, len(others), maxSelectorRules) {
+		return refuse(http.StatusTooManyRequests, "body.selector",
+			"there may be %d rules with selectors or on networks, and a token may have no more of them than it leaves free; an administrator may", maxSelectorRules)
 	}
 	return nil
 }

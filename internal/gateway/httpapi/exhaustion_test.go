@@ -205,3 +205,14 @@ func TestAStreamHoldsLittleTextHoweverLongItsEventsAre(t *testing.T) {
 		t.Errorf("it wrote %d events, and holds %d bytes", events, cap(s.text))
 	}
 }
+
+func TestATokenHasNoMoreRulesWithSelectorsThanItLeavesFree(t *testing.T) {
+	r := newHarnessWithTokens(t)
+	planner, rule := r.tenant("planner", api.Limits{}), api.Rule{Selector: "a=b", Quantile: 0.5, BelowMPS: new(3.0)}
+	for i := range maxSelectorRules / 2 {
+		r.must(errorOf(planner.PutRule(t.Context(), fmt.Sprint("r", i), rule)))
+	}
+	r.refused(errorOf(planner.PutRule(t.Context(), "more", rule)), http.StatusTooManyRequests, "leaves free")
+	r.must(errorOf(r.as("root").PutRule(t.Context(), "roots", rule)))
+	r.must(errorOf(planner.PutRule(t.Context(), "r0", rule)))
+}

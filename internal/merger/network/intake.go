@@ -67,16 +67,17 @@ func (r *read) trim() bool {
 	return r.from < r.to
 }
 
-// A lane is reads that are made one at a time, in order. Each shard has three, so that no kind of read waits for another.
+// A lane is reads that are made one at a time, in order. Each shard has four, so that no kind of read waits for another.
 type lane struct {
 	queue   []*read
 	current *read // its block is being made or counted
 }
 
 const (
-	liveLane = iota
-	pastLane // what a series needs from before it began
-	gapLane  // what was missing when it was read
+	liveLane   = iota
+	pastLane   // what a series needs from before it began
+	gapLane    // what was missing when it was read
+	costlyLane // new seconds, for the queries whose matching is costly
 	lanes
 )
 
@@ -99,7 +100,7 @@ func (s *shard) reads(yield func(*read) bool) {
 			return
 		}
 	}
-	for _, queue := range [...][]*read{s.lanes[liveLane].queue, s.lanes[pastLane].queue, s.lanes[gapLane].queue, s.gaps} {
+	for _, queue := range [...][]*read{s.lanes[liveLane].queue, s.lanes[pastLane].queue, s.lanes[gapLane].queue, s.lanes[costlyLane].queue, s.gaps} {
 		for _, r := range queue {
 			if !yield(r) {
 				return
@@ -215,6 +216,12 @@ func (s *shard) take(now node.Now, index int) *read {
 	for len(l.queue) > 0 {
 		r := l.queue[0]
 		l.queue = l.queue[1:]
+		if index == liveLane && slices.ContainsFunc(r.series, (*series).isCostly) {
+			costly := *r
+			costly.series = slices.DeleteFunc(slices.Clone(r.series), func(one *series) bool { return !one.isCostly() })
+			r.series = slices.DeleteFunc(slices.Clone(r.series), (*series).isCostly)
+			s.lanes[costlyLane].queue = enqueue(s.lanes[costlyLane].queue, &costly)
+		}
 		switch {
 		case !r.trim():
 		case r.masked:
@@ -233,7 +240,7 @@ func (t *Territory) start(now node.Now, s *shard, lane int, r *read) {
 		MaxBytes: max(t.MaxUncounted/2/len(t.shards), 1<<20), Priority: fetch.NewQuery, Patience: limits.BlockPatience,
 	}
 	switch {
-	case lane == liveLane && r.from > t.newest-2*batchSeconds:
+	case (lane == liveLane || lane == costlyLane) && r.from > t.newest-2*batchSeconds:
 		request.To, request.MaxBytes, request.Priority, request.Patience = min(request.To, r.from+2*batchSeconds), 0, fetch.Live, livePatience
 	case lane == gapLane && r.to <= t.newest-2*batchSeconds:
 		request.Priority = fetch.Bulk
@@ -267,7 +274,11 @@ func (t *Territory) receive(s *shard, lane int, result source.Result) {
 	for _, cell := range b.Cells {
 		a.bytes += past.RowBytes * len(cell.Rows)
 	}
-	t.uncounted[min(lane, pastLane)] = append(t.uncounted[min(lane, pastLane)], a)
+	queue := min(lane, pastLane)
+	if lane == costlyLane || lane != liveLane && slices.ContainsFunc(a.read.series, (*series).isCostly) {
+		queue = costlyLane
+	}
+	t.uncounted[queue] = append(t.uncounted[queue], a)
 	t.uncountedBytes += a.bytes
 }
 

@@ -54,25 +54,28 @@ func (t *Territory) startJobs(now node.Now) {
 	}
 	for started := true; started && t.jobs < most; {
 		started = t.startTask(now, dueTask) ||
-			t.startCount(now, &t.uncounted[liveLane]) ||
+			t.startCount(now, liveLane, &t.jobs) ||
 			t.startTask(now, func(_ *query, s *series) *task { return s.summing }) ||
 			t.startTask(now, func(_ *query, s *series) *task { return s.rounding }) ||
 			t.startTask(now, func(q *query, _ *series) *task { return q.binning }) ||
-			t.startCount(now, &t.uncounted[pastLane])
+			t.startCount(now, pastLane, &t.jobs)
+	}
+	for started := true; started && t.costlyJobs < max(1, t.Workers/2); {
+		started = t.startCount(now, costlyLane, &t.costlyJobs)
 	}
 }
 
-// startJob runs some work, and notes how long its result then waits for the main loop.
-func (t *Territory) startJob(began node.Now, work func(), then func(node.Now)) {
+// startJob runs some work, and notes how long its result then waits for the main loop. It is counted in jobs meanwhile.
+func (t *Territory) startJob(began node.Now, jobs *int, work func(), then func(node.Now)) {
 	var took time.Duration
 	wall := t.Clocks.Wall
-	t.jobs++
+	*jobs++
 	t.Env.Background(func() {
 		before := wall.Now()
 		work()
 		took = wall.Now() - before
 	}, func(now node.Now) {
-		t.jobs--
+		*jobs--
 		t.stretch = min(max(int((now.Mono-began.Mono-took)/jobTime), 0), mostStretch)
 		then(now)
 	})
@@ -110,7 +113,7 @@ func (t *Territory) startTask(now node.Now, of func(*query, *series) *task) bool
 	}
 	end, clocks := k.next, t.Clocks
 	var took time.Duration
-	t.startJob(now, func() {
+	t.startJob(now, &t.jobs, func() {
 		clock, summer := clocks.Stopwatch(), keyed.NewSummer()
 		defer summer.Release()
 		began := clock.Now()
@@ -135,8 +138,8 @@ func (t *Territory) startTask(now node.Now, of func(*query, *series) *task) bool
 }
 
 // startCount starts a job that matches some blocks, once for all the series of a region.
-func (t *Territory) startCount(now node.Now, queue *[]*arrival) bool {
-	n := 0
+func (t *Territory) startCount(now node.Now, lane int, jobs *int) bool {
+	queue, n := &t.uncounted[lane], 0
 	for bytes := 0; n < len(*queue) && bytes < jobRowBytes*(1+t.stretch); n++ {
 		bytes += (*queue)[n].bytes + bytesPerPiece
 	}
@@ -154,11 +157,16 @@ func (t *Territory) startCount(now node.Now, queue *[]*arrival) bool {
 			}
 		}
 	}
-	c, masks := t.View.City, t.masks
+	c, masks, clocks, costs := t.View.City, t.masks, t.Clocks, matchingCosts{}
 	lacking, lots := make([][]*read, n), make([][]*tally.Lot, len(all))
-	t.startJob(now, func() {
+	t.startJob(now, jobs, func() {
+		clock := clocks.Stopwatch()
 		for i, a := range arrivals {
-			lacking[i] = a.count(c, masks, counters)
+			lacking[i] = a.count(c, masks, counters, func(region *tally.Region, count func() int) {
+				began := clock.Now()
+				readings := count()
+				costs.add(a, region, clock.Now()-began, readings)
+			})
 		}
 		for i, s := range all {
 			lots[i] = counters[s].Lots()
@@ -170,13 +178,14 @@ func (t *Territory) startCount(now node.Now, queue *[]*arrival) bool {
 		for i, s := range all {
 			s.add(lots[i])
 		}
+		costs.book(all)
 	})
 	return true
 }
 
 // count matches the block's readings to segments, gives them to the counters of its series, and returns new reads for what the block
-// lacks.
-func (a *arrival) count(c *city.City, masks map[city.StationID]view.Masks, counters map[*series]*tally.Counter) []*read {
+// lacks. timed runs each region's part.
+func (a *arrival) count(c *city.City, masks map[city.StationID]view.Masks, counters map[*series]*tally.Counter, timed func(*tally.Region, func() int)) []*read {
 	if a.read.series[0].query.remake != nil {
 		masks = nil
 	}
@@ -188,7 +197,7 @@ func (a *arrival) count(c *city.City, masks map[city.StationID]view.Masks, count
 		}
 	}
 	for region, counters := range byRegion {
-		region.Count(a.block, a.read.takes(gaps), counters)
+		timed(region, func() int { return region.Count(a.block, a.read.takes(gaps), counters) })
 	}
 	return a.read.again(c, a.block.Home, gaps, a.mayCome)
 }

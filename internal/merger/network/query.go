@@ -23,6 +23,7 @@ type query struct {
 	answering *task
 	awaited   bool // the next window is due, and has readings that are yet to be counted
 	filling   bool // some series is being given its past
+	costly    bool // see costly.go
 
 	bin     reading.Second // the next bin of arrival that it is to write; 0 if it writes none
 	binning *task          // it stays until the store has answered
@@ -108,6 +109,7 @@ func (q *query) charge(d time.Duration) {
 // Its work comes in bursts, so that is measured over whole periods of its refresh.
 func (q *query) settle(newest reading.Second) bool {
 	if period := reading.Second(min(max(q.Refresh, batchSeconds), view.MaxStep)); newest >= q.chargedFrom+period {
+		q.account.Charge(q.excess() * time.Duration(newest-q.chargedFrom))
 		q.account.Built(q.chargedFrom, newest)
 		q.chargedFrom = newest
 	}

@@ -3,7 +3,9 @@ package network
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/table"
 	"github.com/gridline/gridline/internal/model/view"
@@ -30,6 +32,8 @@ type series struct {
 
 	sum     *windowSum // nil unless the next window has been summed, or is being
 	summing *task
+
+	excess map[city.ShardID]time.Duration // see costly.go
 }
 
 // A class is the lots that count in exactly the same future windows and bins, and so may be merged. Its firm lots may have

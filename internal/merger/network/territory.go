@@ -69,9 +69,10 @@ type Territory struct {
 
 	shards         []*shard // in order
 	shardsChanged  bool
-	uncounted      [pastLane + 1][]*arrival // new seconds, and all others
+	uncounted      [lanes][]*arrival // by lane. Gaps wait with the past, and all blocks of costly queries in their lane.
 	uncountedBytes int
 	jobs           int // under way
+	costlyJobs     int // under way, besides those
 	stretch        int // by how many times its usual length a job is made longer
 
 	recording

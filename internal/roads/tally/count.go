@@ -154,7 +154,8 @@ type Takes func(cell grid.Cell, arrival reading.Second, delayed bool) bool
 
 // Count matches each of a block's readings to a segment once, and gives it to all the counters.
 // The counters also get the block's notes, except the notes on what is missing.
-func (r *Region) Count(b *past.Block, takes Takes, counters []*Counter) {
+// It returns how many readings it has matched.
+func (r *Region) Count(b *past.Block, takes Takes, counters []*Counter) (readings int) {
 	noted := r.placesIn(b, takes)
 	for _, c := range counters {
 		c.begin(b.Extent)
@@ -166,6 +167,7 @@ func (r *Region) Count(b *past.Block, takes Takes, counters []*Counter) {
 	var matches []roads.Match
 	count := func(columns *past.Columns) {
 		matches = r.matcher.MatchShare(matches[:0], &r.city.Grid, &columns.Share)
+		readings += len(matches)
 		for _, c := range counters {
 			r.stage(c, b.Extent, columns, matches, takes, own)
 		}
@@ -187,6 +189,7 @@ func (r *Region) Count(b *past.Block, takes Takes, counters []*Counter) {
 	if b.Columns != nil {
 		b.Columns(count)
 	}
+	return readings
 }
 
 // wantedBefore returns a second from which on none of some counters wants the readings of a block that ends at end.
