@@ -33,11 +33,15 @@ type Identity struct {
 	Name string
 	Own  *Certificate
 
-	roots *x509.CertPool
+	roots  *x509.CertPool
+	clock  func() time.Time
+	issued time.Time // the start of the certificate with which the node started
 }
 
 // Load reads a node's files, and checks that other nodes will accept them. With no files, it returns nil.
-func Load(f Files) (*Identity, error) {
+func Load(f Files) (*Identity, error) { return load(f, time.Now) }
+
+func load(f Files, clock func() time.Time) (*Identity, error) {
 	if f == (Files{}) {
 		return nil, nil
 	}
@@ -46,12 +50,13 @@ func Load(f Files) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	id := &Identity{Files: f, roots: roots}
+	id := &Identity{Files: f, roots: roots, clock: clock}
 	id.Own, err = loadCertificate(f.Cert, f.Key, id.checkOwn)
 	if err != nil {
 		return nil, err
 	}
 	id.Name = id.Own.current.Leaf.Subject.CommonName
+	id.issued = id.Own.current.Leaf.NotBefore
 	return id, nil
 }
 
@@ -110,6 +115,12 @@ func PeerName(state *tls.ConnectionState) string {
 	return state.PeerCertificates[0].Subject.CommonName
 }
 
+// now returns the time at which a chain is checked. A clock that is behind the start of a certificate which the authority has signed
+// is wrong, as after a boot without a battery, and must not keep the node out of its cluster.
+func (id *Identity) now(leaf *x509.Certificate) time.Time {
+	return slices.MaxFunc([]time.Time{id.clock(), id.issued, leaf.NotBefore}, time.Time.Compare)
+}
+
 // verify checks that a chain is a node's, and if any roles are given, that it has one of them.
 func (id *Identity) verify(chain []*x509.Certificate, roles []view.Role) error {
 	if len(chain) == 0 {
@@ -121,6 +132,7 @@ func (id *Identity) verify(chain []*x509.Certificate, roles []view.Role) error {
 	}
 	// Asking for client use rejects server-only certificates that the same authority has issued for other purposes.
 	options := x509.VerifyOptions{Roots: id.roots, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	options.CurrentTime = id.now(chain[0])
 	if _, err := chain[0].Verify(options); err != nil {
 		return err
 	}
@@ -168,7 +180,13 @@ func (id *Identity) ServerConfig(extra ...*Certificate) *tls.Config {
 // ServerConfigWithPeers is ServerConfig for a port at which a node may also show its certificate.
 func (id *Identity) ServerConfigWithPeers() *tls.Config {
 	c := id.ServerConfig()
-	c.ClientAuth = tls.VerifyClientCertIfGiven
+	c.ClientAuth = tls.RequestClientCert
 	c.ClientCAs = id.roots
+	c.VerifyConnection = func(s tls.ConnectionState) error {
+		if len(s.PeerCertificates) == 0 {
+			return nil
+		}
+		return id.verify(s.PeerCertificates, nil)
+	}
 	return c
 }

@@ -2,12 +2,14 @@ package trust
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -119,4 +121,30 @@ func TestAMachineIsGivenNeitherTheAuthoritysKeyNorTheRootToken(t *testing.T) {
 	if files, _ := os.ReadDir(string(machine)); len(files) != 4 || exists(machine.caKey()) || exists(machine.RootToken()) {
 		t.Errorf("it has %v", files)
 	}
+}
+
+// joinsWithClockOff checks that a node whose clock is wrong starts, and accepts its peers at both kinds of port.
+func joinsWithClockOff(t *testing.T, by time.Duration) {
+	s := newSecrets(t)
+	peer := identity(t, s, "gateway-0")
+	id, err := load(identity(t, s, "coordinator-0").Files, func() time.Time { return time.Now().Add(by) })
+	must(t, err)
+	_, err = dial(t, id.PeerConfig(), peer.PeerConfig())
+	must(t, err)
+	shown := func(by *Identity) tls.ConnectionState {
+		return tls.ConnectionState{PeerCertificates: []*x509.Certificate{by.Own.Current().Leaf}}
+	}
+	must(t, id.ServerConfigWithPeers().VerifyConnection(shown(peer)))
+	if id.ServerConfigWithPeers().VerifyConnection(shown(identity(t, newSecrets(t), "gateway-0"))) == nil {
+		t.Error("it accepts another authority's certificate")
+	}
+}
+
+func TestANodeWhoseClockIsYearsBehindAcceptsItsPeers(t *testing.T) {
+	joinsWithClockOff(t, -10*365*24*time.Hour)
+}
+
+func TestANodeWhoseClockIsYearsAheadAcceptsItsPeers(t *testing.T) {
+	known.Bug(t, "a-clock-past-the-certificates-keeps-a-node-out")
+	joinsWithClockOff(t, 3*365*24*time.Hour)
 }
