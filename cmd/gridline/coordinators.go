@@ -36,15 +36,15 @@ func (c *coordinatorsListCommand) Run(ctx context.Context, apiClient *client.Cli
 
 type coordinatorsAddCommand struct {
 	Places   []string `arg:"" name:"name=host" help:"A coordinator's name and its host, such as coordinator-3=host-d."`
-	Port     uint16   `default:"8400" help:"The port at which they listen for nodes."`
-	EtcdPort uint16   `default:"8401" help:"The port at which they listen for each other."`
+	Port     uint16   `help:"The port at which they listen for nodes. By default the one that all the others use, or 8400."`
+	EtcdPort uint16   `help:"The port at which they listen for each other. By default the one that all the others use, or 8401."`
 	jsonFlag
 	flags.Cluster
 }
 
 func (*coordinatorsAddCommand) Help() string {
 	return `Start each with an empty folder, before or after this, and with itself and the others in its flags. No other node needs a restart.
-"gridline machine" numbers them by their places in --coordinators, from 0. To replace the first and the fourth:
+"gridline machine" numbers them at first by their places in --coordinators, from 0. To replace the first and the fourth:
 
   gridline coordinators add coordinator-0=host-x coordinator-3=host-y
 
@@ -55,6 +55,20 @@ or bring back one that was removed.`
 
 func (c *coordinatorsAddCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	var change api.CoordinatorChange
+	port, etcdPort := fmt.Sprint(c.Port), fmt.Sprint(c.EtcdPort)
+	if c.Port == 0 || c.EtcdPort == 0 {
+		s, err := statusWithLeader(ctx, apiClient)
+		if err != nil {
+			return err
+		}
+		usual, usualEtcd := usualPorts(s.Coordinators)
+		if c.Port == 0 {
+			port = usual
+		}
+		if c.EtcdPort == 0 {
+			etcdPort = usualEtcd
+		}
+	}
 	for _, place := range c.Places {
 		name, host, _ := strings.Cut(place, "=")
 		if _, _, err := net.SplitHostPort(host); host == "" || err == nil {
@@ -62,13 +76,40 @@ func (c *coordinatorsAddCommand) Run(ctx context.Context, apiClient *client.Clie
 		}
 		host = strings.Trim(host, "[]")
 		change.Add = append(change.Add, api.CoordinatorPlace{
-			Name: name, Address: net.JoinHostPort(host, fmt.Sprint(c.Port)), EtcdAddress: net.JoinHostPort(host, fmt.Sprint(c.EtcdPort)),
+			Name: name, Address: net.JoinHostPort(host, port), EtcdAddress: net.JoinHostPort(host, etcdPort),
 		})
 	}
 	if err := changeCoordinators(ctx, apiClient, change); err != nil {
 		return err
 	}
 	return printCoordinators(ctx, apiClient, c.jsonFlag)
+}
+
+// statusWithLeader waits for a leader, as a change of the coordinators does.
+func statusWithLeader(ctx context.Context, apiClient *client.Client) (api.Status, error) {
+	for began := time.Now(); ; time.Sleep(time.Second) {
+		s, err := apiClient.Status(ctx)
+		if err != nil || s.Leader != "" {
+			return s, err
+		}
+		if time.Since(began) > changeLimit {
+			return s, errors.New("no coordinator leads: gridline status says why")
+		}
+	}
+}
+
+// usualPorts returns the ports that all coordinators use, or else those of "gridline machine".
+func usualPorts(coordinators []api.Coordinator) (port, etcdPort string) {
+	var ports [][2]string
+	for _, c := range coordinators {
+		_, port, _ := net.SplitHostPort(c.Address)
+		_, etcdPort, _ := net.SplitHostPort(c.EtcdAddress)
+		ports = append(ports, [2]string{port, etcdPort})
+	}
+	if ports = slices.Compact(ports); len(ports) == 1 {
+		return ports[0][0], ports[0][1]
+	}
+	return "8400", "8401"
 }
 
 type coordinatorsRemoveCommand struct {

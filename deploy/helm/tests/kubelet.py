@@ -114,13 +114,18 @@ class Kubelet:
         with self.hosts.open("r+") as hosts:  # never empty, since a node may be reading it
             hosts.write("127.0.0.1 localhost\n" + "".join(f"{each:15} {host}\n" for host, each in self.names.items()))
 
-        variables = {each["name"]: field_of(pod, each["valueFrom"]["fieldRef"]["fieldPath"]) for each in spec["env"]}
+        variables = {each["name"]: self.value_of(pod, each["valueFrom"]) for each in spec["env"]}
         volumes = {each["name"]: each for each in pod["spec"]["volumes"]}
         mounts = {each["mountPath"]: self.mount(pod, volumes[each["name"]]) for each in spec["volumeMounts"]}
         argv = [re.sub(r"\$\((\w+)\)", lambda match: variables[match[1]], word) for word in spec["command"] + spec["args"]]
         argv = [re.sub(r"(?<==)/\w+", lambda match: str(mounts[match[0]]), word) for word in argv]
         with open(self.folder / f"{pod['metadata']['name']}.log", "ab") as log:
             return Container(subprocess.Popen(["ip", "netns", "exec", link, *argv], stdout=log, stderr=log), address)
+
+    def value_of(self, pod: Object, source: Object) -> str:
+        if entry := source.get("configMapKeyRef"):
+            return self.call("GET", "/configmaps/" + entry["name"])["data"][entry["key"]]
+        return field_of(pod, source["fieldRef"]["fieldPath"])
 
     def mount(self, pod: Object, volume: Object) -> Path:
         folder = self.folder / volume.get("persistentVolumeClaim", {}).get("claimName", f"{pod['metadata']['uid']}-{volume['name']}")

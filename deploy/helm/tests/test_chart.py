@@ -52,6 +52,13 @@ class Values(unittest.TestCase):
             roles = [re.search(r"command: \[gridline, (\w+)", each)[1] for each in objects if text in each]
             self.assertCountEqual(roles, ["merger", "gateway"])
 
+    def test_a_change_in_the_number_of_coordinators_restarts_no_pod(self) -> None:
+        def templates(replicas: int) -> list[str]:
+            objects = self.render(f"--set=history.claim=history,coordinator.replicas={replicas}").split("\n---\n")
+            return [each.partition("  template:")[2] for each in objects if "kind: StatefulSet" in each]
+        self.assertEqual(len(templates(3)), len(REPLICAS))
+        self.assertEqual(templates(3), templates(5))
+
 
 class Installed(unittest.TestCase):
     def setUp(self) -> None:

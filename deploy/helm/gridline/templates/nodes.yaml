@@ -72,7 +72,7 @@ spec:
             - --listen=:8400
             - --http=:8410
             - --advertise=$(POD).{{ include "gridline.domain" $ }}
-            - --coordinators={{ include "gridline.coordinators" (dict "root" $ "format" "%s:8400") }}
+            - --coordinators=$(COORDINATORS)
             - --machine=$(MACHINE)
             - --machine-id=$(MACHINE)
             {{- if $.Values.zoneAware }}
@@ -85,7 +85,7 @@ spec:
             {{- if eq $role "coordinator" }}
             - --city=/city/city.json
             - --etcd-listen=:8402
-            - --etcd-peers={{ include "gridline.coordinators" (dict "root" $ "format" "https://%s:8402") }}
+            - --etcd-peers=$(ETCD_PEERS)
             {{- else if $hasHistory }}
             - {{ printf "--history-store=%s" (default "/history" $.Values.history.bucket) | toJson }}
             {{- end }}
@@ -97,6 +97,8 @@ spec:
             - {name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: INDEX, valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}}
             - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
+            - {name: COORDINATORS, valueFrom: {configMapKeyRef: {name: {{ $.Release.Name }}-coordinators, key: nodes}}}
+            - {name: ETCD_PEERS, valueFrom: {configMapKeyRef: {name: {{ $.Release.Name }}-coordinators, key: etcd}}}
           {{- if and $hasHistory $.Values.history.secret }}
           envFrom:
             - secretRef: {name: {{ quote $.Values.history.secret }}}

@@ -11,7 +11,7 @@ const (
 	busyWithDisk   = "It is reading or copying etcd's data. If that lasts, check its disk."
 	lastStepFailed = "It could not recover etcd's data, and will try again: "
 	awaitingPeers  = "It is waiting until it hears %d of the %d coordinators: %s. Start any that is down, with an empty folder if its own is lost, and check the way to its etcd port."
-	awaitingSeat   = "It has no vote. The leader gives it one once they all hear each other, and have room on their disks for a copy of their data: %s."
+	awaitingSeat   = "It has no vote. The leader gives it one once they all hear each other, and have room on their disks for a copy of their data: %s. If the others do not know it yet, run: gridline coordinators add"
 	Removed        = "It has been removed from the coordinators. Stop it, or bring it back with: gridline coordinators add"
 	displaced      = "Its name has been moved to %s. Stop it, or move the name back with: gridline coordinators add"
 	badDisks       = "The coordinators have stopped, because the folders of %s are empty or damaged, and the rest may lack acknowledged changes. " +
