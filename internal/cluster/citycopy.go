@@ -25,7 +25,7 @@ func (c *Cluster) saveCity(wanted *city.City) error {
 		return err
 	case wanted.LateS < kept.LateS:
 		return fmt.Errorf("%s holds a cluster whose late_s is %d, which can be raised but not lowered", c.dir, kept.LateS)
-	case !reflect.DeepEqual(kept.Fixed(), wanted.Fixed()):
+	case !kept.SameCity(wanted.File):
 		return fmt.Errorf("%s holds a cluster for another city, or with other settings: see %s", c.dir, path)
 	case reflect.DeepEqual(kept.File, wanted.File):
 		return saveChecksum(path)

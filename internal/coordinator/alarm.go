@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -19,7 +21,8 @@ import (
 // The store never goes back while at most one coordinator's disk is bad. If it has gone back all the same, the nodes may be acting
 // on changes that the store lacks, and nothing that the leader decides from then on can be trusted. A node shows a rollback by
 // reporting, from its memory or its disk, a revision that the store lacks. One merger or gateway is believed. A station may have
-// been stolen, so it takes a majority of the stations. Until then, each such station counts as absent.
+// been stolen, so it takes a majority of the stations. Until then, each such station counts as absent,
+// and while they outnumber the stations that have no such claim, the leader serves nothing but the status.
 //
 // The leader then commits the alarm, and no leader serves again. A leader that has merely been deposed fails to commit it.
 
@@ -29,6 +32,7 @@ type alarm struct {
 	term     uint32             // a random number for this term, which is stored as the author of its revisions; never 0
 	heard    map[string]bool    // the mergers and gateways that have called
 	stations map[string]dissent // stations that have seen a revision which the store lacks
+	assent   map[string]bool    // stations that have called, and have not
 }
 
 // A dissent is one station's claim to have seen a revision that the store lacks.
@@ -39,11 +43,42 @@ type dissent struct {
 
 func newAlarm(now node.Now, self view.Node, s *state.State) alarm {
 	term := uint32(xxhash.Sum64String(fmt.Sprintln(self.Name, self.Run, now))) | 1
-	return alarm{reason: s.Alarm(), term: term, heard: map[string]bool{}, stations: map[string]dissent{}}
+	return alarm{reason: s.Alarm(), term: term, heard: map[string]bool{}, stations: map[string]dissent{}, assent: map[string]bool{}}
 }
 
 func (a *alarm) raised() bool {
 	return a.reason != ""
+}
+
+// doubt says why the store is not to be served although no alarm is raised, or returns nil. One honest station ends the doubt that a
+// stolen one has cast.
+func (l *leader) doubt() error {
+	if len(l.alarm.stations) <= len(l.alarm.assent) {
+		return nil
+	}
+	var names []string
+	for _, name := range slices.Sorted(maps.Keys(l.alarm.stations)) {
+		if m := l.registry.ByName[name]; m != nil && m.Role == view.Station {
+			names = append(names, name)
+		}
+	}
+	if len(names) <= len(l.alarm.assent) {
+		return nil
+	}
+	return fmt.Errorf("the coordinators' store may have gone back, so they serve nothing: %d stations, such as %s, have seen a change that it lacks, and %d have not. "+
+		"Put the coordinators' own folders back, or start the stations that are down", len(names), names[0], len(l.alarm.assent))
+}
+
+// holdBack is all that the leader commits while it is in doubt. It makes no revision, and shows a deposed leader that it is one.
+func (l *leader) holdBack(now node.Now) {
+	b := l.state.NewBatch()
+	l.queue.takeBatch(func(r *control.Request) *control.Reply {
+		if r.Status {
+			return l.serve(now, b, r)
+		}
+		return &control.Reply{Failure: control.ErrUnavailable.WithDetail("%v", l.doubt())}
+	})
+	l.commit(now, b)
 }
 
 // knowsBetter takes a heartbeat from a node of this cluster, and reports whether the store
@@ -55,7 +90,11 @@ func (l *leader) knowsBetter(now node.Now, m *nodes.Member, h *wire.Heartbeat) b
 		a.heard[m.Name] = true
 	case !lacks:
 		delete(a.stations, m.Name)
+		if m.Role == view.Station && m.Listed {
+			a.assent[m.Name] = true
+		}
 	case m.Listed:
+		delete(a.assent, m.Name)
 		l.noteDissent(now, m.Name)
 	}
 	if lacks && (isWitness(m) || 2*len(a.stations) > max(len(l.registry.ByID), city.GroupSize)) {
@@ -82,12 +121,13 @@ func (l *leader) noteDissent(now node.Now, station string) {
 // isWitness reports whether a node's word alone is enough to raise the alarm.
 func isWitness(m *nodes.Member) bool { return m.Role == view.Merger || m.Role == view.Gateway }
 
-// awaitsWitnesses reports whether the leader must commit nothing until it has heard the mergers and gateways. If the store lists
+// awaitsWitnesses reports whether the leader must commit nothing until it has heard the mergers, the gateways and a station. If the store lists
 // an earlier process under the leader's name, the store may be an old copy. New revisions would then take the numbers of lost
 // revisions, which would hide the loss from the next leader, and put nodes ahead of the right store.
 func (l *leader) awaitsWitnesses(now node.Now) bool {
 	return now.Mono-l.registry.Started < limits.NodeTimeout && l.state.View.Nodes[l.config.Self.Name].Run != l.config.Self.Run &&
-		l.state.Bootstrapped() && slices.ContainsFunc(l.registry.Central, func(m *nodes.Member) bool { return isWitness(m) && m.Listed && !l.alarm.heard[m.Name] })
+		l.state.Bootstrapped() && (len(l.alarm.assent) == 0 ||
+		slices.ContainsFunc(l.registry.Central, func(m *nodes.Member) bool { return isWitness(m) && m.Listed && !l.alarm.heard[m.Name] }))
 }
 
 // soundAlarm is all that the leader does once the alarm is raised. It returns how long the leader may sleep.

@@ -301,3 +301,37 @@ func TestMostStationsShowAnOldStoreAndFewerCountAsAbsent(t *testing.T) {
 		}
 	}
 }
+
+// The whole centre is put back from a snapshot, and only two of six stations run.
+func TestAnOldStoreIsNotServedWhileTheStationsThatCallKnowBetter(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	backup := maps.Clone(w.store.Rows)
+	for _, name := range []string{"gateway-0", "merger-0", "merger-1"} {
+		w.kill(name)
+	}
+	w.expect(nil, control.Request{Drain: new("station-5")})
+	w.Run(30 * time.Second)
+	for _, s := range w.city.Stations[2:] {
+		w.kill(s.ID.Name())
+	}
+	right := w.store.Rows
+	restartOn := func(rows map[string][]byte) {
+		w.store.Rows = rows
+		w.kill("coordinator-1")
+		w.startCoordinator("coordinator-1", w.city)
+		w.elect("coordinator-1")
+	}
+	restartOn(backup)
+	gateway := w.start(view.Node{Name: "gateway-0", Role: view.Gateway}, "")
+	w.Run(20 * time.Second)
+	if gateway.role.seen != nil {
+		t.Error("a gateway starts under the old store")
+	}
+	w.expect(control.ErrUnavailable, control.Request{PutQueries: testQueries("later", 1)})
+
+	restartOn(right)
+	w.Run(20 * time.Second)
+	if gateway.role.seen == nil {
+		t.Error("the gateway does not start under the right store")
+	}
+}

@@ -45,6 +45,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -121,16 +122,26 @@ func New(config Config, env node.Env) *Coordinator {
 }
 
 // digest hashes a city file's contents, ignoring its formatting.
-func digest(c *city.City) uint64 {
-	text, _ := json.Marshal(c.Fixed())
+func digest(c *city.City) uint64 { return digestOf(c.Fixed()) }
+
+func digestOf(fixed city.File) uint64 {
+	text, _ := json.Marshal(fixed)
 	return xxhash.Sum64(text)
+}
+
+// digestsAlike returns the digests of all files that describe the same cluster.
+func digestsAlike(c *city.City) (digests []uint64) {
+	for _, alike := range c.FixedAlike() {
+		digests = append(digests, digestOf(alike))
+	}
+	return digests
 }
 
 // Lead begins a term, given all that the store held at its start. It stops the process instead if the store is of another city,
 // if the queries do not fit in memory, or if a newer process holds this coordinator's name.
 func (c *Coordinator) Lead(now node.Now, store Store, stored *state.State) {
 	c.Follow(now, "")
-	if stored.Bootstrapped() && digest(stored.View.City) != c.city {
+	if stored.Bootstrapped() && !slices.Contains(digestsAlike(stored.View.City), c.city) {
 		store.Resign()
 		c.env.Fail(errors.New(nodes.CityMismatch))
 		return
@@ -185,9 +196,11 @@ func (c *Coordinator) Ready(now node.Now) error {
 	switch {
 	case c.leader != nil && c.leader.state.Alarm() != "":
 		return errors.New(c.leader.state.Alarm())
+	case c.leader != nil && c.leader.doubt() != nil:
+		return c.leader.doubt()
 	case c.leader != nil && !c.leader.state.Bootstrapped() && c.leader.metAnotherCluster:
 		return errors.New("the coordinators have no cluster, but nodes of one are calling: stop the coordinators, and put their folders back. " +
-			"If those are lost, start the other nodes on empty folders too")
+			"Check their names and --dir too. If their folders are lost for good, keep the other nodes' folders, and start those nodes on new ones")
 	case c.leader != nil && !c.leader.state.Bootstrapped():
 		return whyNotBootstrapped(len(c.leader.registry.Present(now, view.Station)), c.config.City)
 	case c.leader == nil && (!c.replied || now.Mono-c.lastReply > limits.NodeTimeout):

@@ -68,7 +68,7 @@ type termOwner interface {
 func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, store Store, stored *state.State) *leader {
 	info := nodes.Cluster{
 		City: config.City, View: &stored.View, Log: config.Log, Clock: &clustertime.Leader{},
-		Registry: nodes.NewRegistry(now, &stored.View, digest(config.City), config.ReplaceAfter), Topology: plan.NewTopology(config.City),
+		Registry: nodes.NewRegistry(now, &stored.View, digestsAlike(config.City), config.ReplaceAfter), Topology: plan.NewTopology(config.City),
 	}
 	l := &leader{
 		config: config, env: env, owner: owner, store: store, state: stored, nextTick: now.Mono,
@@ -111,6 +111,12 @@ func (l *leader) advance(now node.Now) time.Duration {
 	}
 	l.strays.advance(now)
 	wake := l.nextTick
+	if l.doubt() != nil {
+		if !l.committing {
+			l.holdBack(now)
+		}
+		return wake - now.Mono
+	}
 	if !l.committing && !l.awaitsWitnesses(now) {
 		wake = min(wake, l.startCommit(now))
 	}

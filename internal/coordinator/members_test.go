@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"reflect"
@@ -104,6 +105,37 @@ func TestNodesOfAnotherClusterOrCityAreRefused(t *testing.T) {
 	for h, want := range map[*host]string{foreign: "another cluster", w.hosts["coordinator-1"]: "--city", w.hosts["coordinator-2"]: "--city"} {
 		if !strings.Contains(fmt.Sprint(h.failure), want) {
 			t.Errorf("%s: %v", h.Name, h.failure)
+		}
+	}
+}
+
+func TestACoordinatorIsAcceptedWithLateReadingsAddedToAShortGrace(t *testing.T) {
+	w := newSimCluster(t, 3)
+	file := func(lateS int) *city.City {
+		c, err := city.New(city.File{BBox: w.city.BBox, Stations: w.city.Stations, GraceMS: 150, LateS: lateS})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return c
+	}
+	restart := func(name string, lateS int) {
+		w.kill(name)
+		w.startCoordinator(name, file(lateS))
+	}
+	for _, name := range []string{"coordinator-0", "coordinator-1", "coordinator-2"} {
+		restart(name, 0)
+	}
+	w.elect("coordinator-0")
+	for id := range city.StationID(3) {
+		w.startStation(id)
+	}
+	w.Run(2 * time.Minute)
+	restart("coordinator-1", 120)
+	for _, leader := range []string{"coordinator-0", "coordinator-1"} {
+		w.elect(leader)
+		w.Run(5 * time.Second)
+		if err := errors.Join(w.hosts["coordinator-1"].failure, w.hosts["coordinator-2"].failure); err != nil || w.view().City == nil {
+			t.Fatalf("under %s: %v", leader, err)
 		}
 	}
 }

@@ -87,7 +87,7 @@ func writeMembership(path string, log *raftLog, next quorum.Membership) error {
 		}
 	}
 	if pending > 0 && len(state.Voters)+pending != len(next.Voters) {
-		return errors.New("its members have never run, so they cannot be changed: start them as before, or empty their folders")
+		return errors.New("its members have never run, so they cannot be changed: start them as before, or on other folders, and keep these")
 	}
 	changed := false
 	err := updateDatabase(path, func(tx *bbolt.Tx) error {

@@ -11,6 +11,11 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
+// Needed returns how many nodes of a role a drain must leave.
+func Needed(role view.Role) int {
+	return map[view.Role]int{view.Station: city.GroupSize, view.Merger: 1, view.Gateway: 1}[role]
+}
+
 // Drain starts or stops moving a node's work to others. It refuses to drain a node if too few would be left.
 func (r *Registry) Drain(now node.Now, b *state.Batch, name string, draining bool) *control.Failure {
 	n, exists := state.LookUp(r.view.Nodes, &b.Nodes, name)
@@ -29,7 +34,7 @@ func (r *Registry) Drain(now node.Now, b *state.Batch, name string, draining boo
 			others++
 		}
 	}
-	needed := map[view.Role]int{view.Station: city.GroupSize, view.Merger: 1, view.Gateway: 1}[n.Role]
+	needed := Needed(n.Role)
 	if m := r.ByName[name]; n.Role == view.Station && m != nil && m.silentFor >= r.replaceAfter {
 		// The station is dead and does no work. But while it counts, its machine may keep the last two stations from saving on
 		// their one machine.

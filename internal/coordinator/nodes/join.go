@@ -88,7 +88,7 @@ func (r *Registry) Refusal(from string, h *wire.Heartbeat) string {
 	case h.Cluster != "" && h.Cluster != r.view.Cluster.ID:
 		return fmt.Sprintf("its folder belongs to cluster %s, and the coordinators' to %s",
 			h.Cluster, cmp.Or(r.view.Cluster.ID, "none yet"))
-	case h.City != 0 && h.City != r.cityDigest:
+	case h.City != 0 && !slices.Contains(r.cityDigests, h.City):
 		return CityMismatch
 	case r.view.Nodes[from].Banned:
 		return "its name is banned"
@@ -115,7 +115,7 @@ func (r *Registry) Refusal(from string, h *wire.Heartbeat) string {
 }
 
 // CityMismatch is why a coordinator with the wrong city file stops.
-const CityMismatch = "--city: this is not the city file with which the cluster was created; a new city needs new data folders"
+const CityMismatch = "--city: this is not the city file with which the cluster was created; put that file back, and keep the data folders. Only a new city needs others"
 
 // NoteNewHolder forgets what came from the process that held the name until now.
 func (m *Member) NoteNewHolder() {

@@ -104,7 +104,7 @@ func (m *Member) Troubled() bool {
 // A Registry tracks the health and last heartbeat of every node that is in the view or has asked to join.
 type Registry struct {
 	view         *view.View
-	cityDigest   uint64
+	cityDigests  []uint64
 	replaceAfter time.Duration
 	Started      time.Duration // the start of the term
 
@@ -127,9 +127,9 @@ type Registry struct {
 }
 
 // NewRegistry returns the registry of a term that begins now. A node's work goes to others after it has been silent for replaceAfter.
-func NewRegistry(now node.Now, v *view.View, cityDigest uint64, replaceAfter time.Duration) *Registry {
+func NewRegistry(now node.Now, v *view.View, cityDigests []uint64, replaceAfter time.Duration) *Registry {
 	return &Registry{
-		view: v, cityDigest: cityDigest, replaceAfter: replaceAfter,
+		view: v, cityDigests: cityDigests, replaceAfter: replaceAfter,
 		ByName: map[string]*Member{}, ByID: map[city.StationID]*Member{},
 		joining: map[string]joinRequest{}, leads: map[city.StationID]city.StationID{},
 		Started: now.Mono, LastArrival: now.Mono, LastMergerArrival: now.Mono, lastTick: now.Mono,

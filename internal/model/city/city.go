@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -117,6 +118,23 @@ func (f File) Fixed() File {
 		f.CommitMS = min(500, f.GraceMS)
 	}
 	return f
+}
+
+// FixedAlike returns what Fixed gives for this file, and for this file with late_s added or taken out. That changes the default of
+// commit_ms, and a cluster keeps the value with which it began.
+func (f File) FixedAlike() []File {
+	fixed := f.Fixed()
+	short, long := fixed, fixed
+	short.CommitMS, long.CommitMS = min(500, f.GraceMS), 500
+	if fixed.CommitMS != short.CommitMS && fixed.CommitMS != long.CommitMS {
+		return []File{fixed}
+	}
+	return []File{short, long}
+}
+
+// SameCity reports whether two files can describe one cluster.
+func (f File) SameCity(other File) bool {
+	return slices.ContainsFunc(f.FixedAlike(), func(alike File) bool { return reflect.DeepEqual(alike, other.Fixed()) })
 }
 
 // Zone returns the file's time zone, or this machine's if the file names none.
