@@ -23,7 +23,7 @@ import (
 // partFlags say which nodes a machine runs.
 type partFlags struct {
 	City         string           `required:"" type:"path" help:"The city file, the same on every machine."`
-	Coordinators []string         `required:"" placeholder:"HOST" help:"The coordinators' hosts (one, or three to five), in the same order on every machine. A machine that is listed runs one."`
+	Coordinators []string         `required:"" placeholder:"HOST" help:"The coordinators' hosts (one, or three to five), in the same order on every machine. A machine that is listed runs one. They are named coordinator-0 and so on at first, and then keep their names. NAME=HOST states a name."`
 	Host         string           `help:"The name or address by which others reach this machine. By default its host name."`
 	MachineID    string           `placeholder:"ID" help:"An id that no other machine has, and that is not copied with the disk. By default the firmware's UUID, or a network card's address."`
 	Zone         string           `help:"This machine's zone. Copies are kept in different zones where that is possible."`
@@ -54,7 +54,8 @@ type machineCommand struct {
 
 func (*machineCommand) Help() string {
 	return `It writes cluster.json in --dir once its nodes serve, and removes that file when it stops. It waits 15 s at most for a node that stays unhealthy,
-if another of the same role is healthy. Beyond loopback, a machine with a merger or a gateway needs --history-store.`
+if another of the same role is healthy. Beyond loopback, a machine with a merger or a gateway needs --history-store.
+It exits with status 3 once all its nodes have been removed or replaced. A removed node stays stopped until you delete NODE.removed in --dir.`
 }
 
 func (c *machineCommand) Run(ctx context.Context) error {
@@ -86,12 +87,15 @@ func (c *machineCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%s has nothing to run: give --part, --stations, --mergers or --gateways, or list it in --coordinators", config.Part.Host)
 	}
 	slog.Info("started", "nodes", len(running.Nodes()), "dir", running.Dir())
-	ctx, stop := context.WithCancel(ctx)
+	supervising, stop := context.WithCancel(ctx)
 	var announcing sync.WaitGroup
-	announcing.Go(func() { c.announceServing(ctx, running) })
+	announcing.Go(func() { c.announceServing(supervising, running) })
 	running.Supervise(ctx, slog.Default())
 	stop()
 	announcing.Wait()
+	if ctx.Err() == nil {
+		return cluster.ErrNoNodeLeft
+	}
 	return nil
 }
 
@@ -101,7 +105,12 @@ func (c *machineCommand) checkStore(part *cluster.Part) error {
 		return nodes > 0 && c.HistoryStore == "" && !strings.Contains(c.NodeFlags[string(role)], "--history-store")
 	}
 	remote := func(host string) bool { return host != "localhost" && !net.ParseIP(host).IsLoopback() }
-	if !lacks(c.Mergers, view.Merger) && !lacks(c.Gateways, view.Gateway) || !remote(part.Host) && !slices.ContainsFunc(part.Coordinators, remote) {
+	hosts := []string{part.Host}
+	for i := range part.Coordinators {
+		_, host := cluster.CoordinatorAt(part.Coordinators, i)
+		hosts = append(hosts, host)
+	}
+	if !lacks(c.Mergers, view.Merger) && !lacks(c.Gateways, view.Gateway) || !slices.ContainsFunc(hosts, remote) {
 		return nil
 	}
 	return fmt.Errorf("--history-store is needed: give all machines with a merger or a gateway the same bucket, or a folder that all have mounted. "+

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/cluster"
 )
 
@@ -26,5 +28,27 @@ func TestAMachineWithAMergerOrAGatewayNeedsANamedStoreBeyondLoopback(t *testing.
 		if err := c.checkStore(&cluster.Part{Host: test.host, Coordinators: []string{test.coordinator}}); (err != nil) != test.refused {
 			t.Errorf("%+v: %v", test, err)
 		}
+	}
+}
+
+func TestARemovalThatWouldLeaveTooFewNodesIsRefusedBeforeItsFirstStep(t *testing.T) {
+	up := func(roles ...string) (nodes []api.NodeStatus) {
+		for _, role := range roles {
+			nodes = append(nodes, api.NodeStatus{Name: role, Role: role, Alive: true})
+		}
+		return nodes
+	}
+	leaving := up("coordinator", "station", "gateway")
+	for others, refused := range map[string]bool{"station station station gateway": false, "station station gateway": true, "station station station": true} {
+		if err := checkEnoughRemain(leaving, up(strings.Fields(others)...)); (err != nil) != refused {
+			t.Errorf("with %s left: %v", others, err)
+		}
+	}
+}
+
+func TestANewCoordinatorIsExpectedAtThePortsOfTheOthers(t *testing.T) {
+	others := []api.Coordinator{{CoordinatorPlace: api.CoordinatorPlace{Address: "a:8400", EtcdAddress: "a:8402"}}}
+	if port, etcdPort := usualPorts(others); port != "8400" || etcdPort != "8402" {
+		t.Errorf("it is expected at %s and %s", port, etcdPort)
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
+	registry "github.com/gridline/gridline/internal/coordinator/nodes"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -31,12 +33,22 @@ func (*machineRemoveCommand) Help() string {
 }
 
 func (c *machineRemoveCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	nodes, err := c.nodes(ctx, apiClient)
+	nodes, others, err := c.nodes(ctx, apiClient)
 	if err != nil {
 		return err
 	}
 	if err := c.check(nodes); err != nil {
 		return err
+	}
+	if !c.Replaced {
+		if err := checkEnoughRemain(nodes, others); err != nil {
+			return err
+		}
+		if coordinators := namesOf(nodes, view.Coordinator); len(coordinators) > 0 {
+			if err := removeCoordinators(ctx, apiClient, coordinators); err != nil {
+				return fmt.Errorf("%s: %w", strings.Join(coordinators, ", "), err)
+			}
+		}
 	}
 	if c.Lost || c.Replaced {
 		if err := abandonEarlierDisks(ctx, apiClient, nodes); err != nil {
@@ -45,11 +57,6 @@ func (c *machineRemoveCommand) Run(ctx context.Context, apiClient *client.Client
 	}
 	if c.Replaced {
 		return c.say(map[string]any{"machines": c.Hosts, "state": "replaced"}, "Gave up the earlier disks of %s.", strings.Join(c.Hosts, ", "))
-	}
-	if coordinators := namesOf(nodes, view.Coordinator); len(coordinators) > 0 {
-		if err := removeCoordinators(ctx, apiClient, coordinators); err != nil {
-			return fmt.Errorf("%s: %w", strings.Join(coordinators, ", "), err)
-		}
 	}
 	if err := removeNodes(ctx, apiClient, nodes, view.Station, view.Merger); err != nil {
 		return err
@@ -64,13 +71,36 @@ func (c *machineRemoveCommand) Run(ctx context.Context, apiClient *client.Client
 	return c.say(map[string]any{"machines": c.Hosts, "state": "removed"}, "Removed %s.", strings.Join(c.Hosts, ", "))
 }
 
-// nodes returns the nodes that run on the command's machines.
-func (c *machineRemoveCommand) nodes(ctx context.Context, apiClient *client.Client) ([]api.NodeStatus, error) {
+// nodes returns the nodes that run on the command's machines, and all others.
+func (c *machineRemoveCommand) nodes(ctx context.Context, apiClient *client.Client) (nodes, others []api.NodeStatus, _ error) {
 	s, err := apiClient.Status(ctx)
 	if err == nil && s.Leader == "" {
 		err = errors.New("no coordinator leads: gridline status says why")
 	}
-	return slices.DeleteFunc(s.Nodes, func(n api.NodeStatus) bool { return !slices.Contains(c.Hosts, n.Machine) }), err
+	for _, n := range s.Nodes {
+		if slices.Contains(c.Hosts, n.Machine) {
+			nodes = append(nodes, n)
+		} else {
+			others = append(others, n)
+		}
+	}
+	return nodes, others, err
+}
+
+// checkEnoughRemain foresees the leader's refusal of a later step, which would come after steps that cannot be undone.
+func checkEnoughRemain(leaving, others []api.NodeStatus) error {
+	for _, n := range leaving {
+		remain := 0
+		for _, other := range others {
+			if other.Role == n.Role && !other.Draining && other.SilentMS <= limits.NodeTimeout.Milliseconds() {
+				remain++
+			}
+		}
+		if needed := registry.Needed(view.Role(n.Role)); remain < needed && !n.Draining && !isLostStation(n) {
+			return fmt.Errorf("%d other nodes could take the work of %s, and %d are needed", remain, n.Name, needed)
+		}
+	}
+	return nil
 }
 
 func (c *machineRemoveCommand) check(nodes []api.NodeStatus) error {
@@ -139,7 +169,7 @@ func removeNodes(ctx context.Context, apiClient *client.Client, nodes []api.Node
 // awaitGone returns once the machines have no node of some roles. It forgets the lost stations as soon as others have their seats.
 func (c *machineRemoveCommand) awaitGone(ctx context.Context, apiClient *client.Client, roles ...view.Role) error {
 	for waited := 0; ; waited++ {
-		nodes, err := c.nodes(ctx, apiClient) // the work goes on through a failover
+		nodes, _, err := c.nodes(ctx, apiClient) // the work goes on through a failover
 		left := namesOf(nodes, roles...)
 		if err == nil && len(left) == 0 {
 			return nil

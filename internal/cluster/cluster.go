@@ -35,7 +35,7 @@ const (
 // A Cluster is the processes that were started from one folder. It is safe for concurrent use.
 type Cluster struct {
 	dir          string
-	config       Config // with its secrets prepared; only Supervise uses it
+	config       Config // with its secrets prepared; mu guards its Part
 	lock         *os.File
 	ports        *ports
 	token, ca    string
@@ -92,6 +92,11 @@ func Launch(config Config) (*Cluster, error) {
 
 // prepare writes all that the nodes need, and works out their command lines.
 func (c *Cluster) prepare(config Config) (err error) {
+	if config.Part != nil {
+		if config.Part, err = c.nameCoordinators(*config.Part); err != nil {
+			return err
+		}
+	}
 	if err := c.saveCity(config.City); err != nil {
 		return err
 	}
@@ -107,6 +112,9 @@ func (c *Cluster) prepare(config Config) (err error) {
 		return err
 	}
 	if c.nodes, err = config.nodes(c.ports); err != nil {
+		return err
+	}
+	if err := c.leaveOutRemoved(); err != nil {
 		return err
 	}
 	if config.Part == nil {

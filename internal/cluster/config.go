@@ -61,7 +61,7 @@ type Part struct {
 	Zone         string   // may be empty
 	MachineID    string   // may be empty
 	VolumeID     string   // likewise
-	Coordinators []string // their hosts, in the same order on every machine; this one runs one if it is listed
+	Coordinators []string // HOST or NAME=HOST, the same on every machine; this one runs one if it is listed
 	Stations     []city.StationID
 }
 
@@ -130,8 +130,9 @@ func (c Config) LocalStations() (ids []city.StationID) {
 
 func (b *nodeBuilder) listPart() {
 	b.bind, b.host = "0.0.0.0", b.Part.Host
-	for i, host := range b.Part.Coordinators {
-		b.listCoordinator(fmt.Sprint("coordinator-", i), host, coordinatorPort, etcdPeerPort)
+	for i := range b.Part.Coordinators {
+		name, host := CoordinatorAt(b.Part.Coordinators, i)
+		b.listCoordinator(name, host, coordinatorPort, etcdPeerPort)
 	}
 	b.listNumbered(view.Gateway, b.host+"-", b.Gateways)
 	b.listNumbered(view.Merger, b.host+"-", b.Mergers)

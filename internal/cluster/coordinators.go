@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -52,18 +51,22 @@ func (c *Cluster) followCoordinators(ctx context.Context, log *slog.Logger) {
 // changeCoordinators changes every node's command line, and stops the coordinator. Its supervisor starts it again.
 func (c *Cluster) changeCoordinators(hosts []string) error {
 	part := *c.config.Part
+	former, _ := nameAll(part.Coordinators, nil)
+	hosts, err := nameAll(hosts, former)
 	switch {
-	case len(hosts) != len(part.Coordinators) && (len(hosts) != 5 || len(part.Coordinators) != 3):
-		return fmt.Errorf("%d coordinators cannot become %d", len(part.Coordinators), len(hosts))
-	case len(slices.Compact(slices.Sorted(slices.Values(hosts)))) < len(hosts):
-		return errors.New("a host is listed twice")
-	case slices.Index(hosts, part.Host) != slices.Index(part.Coordinators, part.Host):
-		return fmt.Errorf("%s must keep its place in the list, or be restarted", part.Host)
-	}
-	if slices.Equal(hosts, part.Coordinators) {
+	case err != nil:
+		return err
+	case len(hosts) != len(former) && (len(hosts) != 5 || len(former) != 3):
+		return fmt.Errorf("%d coordinators cannot become %d", len(former), len(hosts))
+	case placeOf(hosts, part.Host) != placeOf(former, part.Host) || nameOn(hosts, part.Host) != nameOn(former, part.Host):
+		return fmt.Errorf("%s must keep its name and its place in the list, or be restarted", part.Host)
+	case slices.Equal(hosts, former):
 		return nil
 	}
-	part.Coordinators, c.config.Part = hosts, &part
+	part.Coordinators = hosts
+	c.mu.Lock()
+	c.config.Part = &part
+	c.mu.Unlock()
 	b := c.config.partBuilder()
 	for _, n := range c.Nodes() {
 		flags := []string{"--coordinators", strings.Join(b.coordinators, ",")}
@@ -81,4 +84,8 @@ func (c *Cluster) changeCoordinators(hosts []string) error {
 		return writeJSON(path, c.Manifest())
 	}
 	return nil
+}
+
+func placeOf(named []string, host string) int {
+	return slices.Index(named, nameOn(named, host)+"="+host)
 }

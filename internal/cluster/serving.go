@@ -21,6 +21,9 @@ func (c *Cluster) AwaitServing(ctx context.Context) error {
 	if err := c.await(ctx, c.Nodes(), c.tolerant); err != nil {
 		return err
 	}
+	if err := c.keepNames(); err != nil {
+		return err
+	}
 	return writeJSON(filepath.Join(c.dir, ManifestFile), c.Manifest())
 }
 

@@ -71,10 +71,15 @@ func (c *Cluster) supervise(ctx context.Context, n Node, log *slog.Logger) {
 		select {
 		case <-c.child(n.Name).ended:
 		case <-ctx.Done():
-			return
 		}
 		if c.Superseded(n.Name) {
 			log.Error("not restarting a node that was removed, or whose name another process has taken", "node", n.Name, "last_output", exitLine(n.Log))
+			if err := c.noteRemoval(n); err != nil {
+				log.Error("cannot mark a node as removed, so do not start this machine again", "node", n.Name, "error", err)
+			}
+			return
+		}
+		if ctx.Err() != nil {
 			return
 		}
 		if time.Since(started) > maxRestartDelay {

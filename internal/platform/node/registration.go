@@ -15,6 +15,9 @@ const ExitSuperseded = 3
 // ErrSuperseded is why a process stops when a later one has been given its name.
 var ErrSuperseded = errors.New("superseded")
 
+// Removed is in the last words of a process whose name has been given to no other.
+const Removed = "an operator has removed"
+
 // A Registration tracks whether this process holds its node's name.
 //
 // A process that starts asks the leader for its name, and says which incarnation it replaces. That is a
@@ -41,7 +44,7 @@ func (r *Registration) ApplyView(holder view.Node) (changed bool, _ error) {
 	case r.Self.Incarnation == 0:
 		r.replaces = holder.Incarnation
 	case holder.Incarnation > r.Self.Incarnation && holder.Run == 0:
-		return false, fmt.Errorf("%w: an operator has removed %s from the cluster; starting it again would add it anew", ErrSuperseded, holder.Name)
+		return false, fmt.Errorf("%w: %s %s from the cluster; starting it again would add it anew", ErrSuperseded, Removed, holder.Name)
 	case holder.Incarnation > r.Self.Incarnation:
 		return false, fmt.Errorf("%w: another process has been started as %s, at %s on %s; "+
 			"starting this one again would take the name from it", ErrSuperseded, holder.Name, holder.Address, holder.Machine)

@@ -1,0 +1,45 @@
+package cluster
+
+import (
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// A node that an operator has removed would join anew if it were started again, and be given data on a machine that is about to be
+// switched off. So the machine's folder keeps a mark for it, which outlasts a supervisor's restart and a reboot.
+
+// ErrNoNodeLeft is why a machine stops by itself.
+var ErrNoNodeLeft = fmt.Errorf("%w: each node of this machine has been removed, or another process has taken its name", node.ErrSuperseded)
+
+func (c *Cluster) removalMark(name string) string { return filepath.Join(c.dir, name+".removed") }
+
+// noteRemoval marks a node that has stopped for good, if that was for its removal.
+func (c *Cluster) noteRemoval(n Node) error {
+	why := exitLine(n.Log)
+	if !strings.Contains(why, node.Removed) {
+		return nil
+	}
+	return disk.ReplacePrivate(c.removalMark(n.Name), []byte(why+"\n"))
+}
+
+// leaveOutRemoved drops the nodes that are marked, and fails if that leaves none.
+func (c *Cluster) leaveOutRemoved() error {
+	listed := len(c.nodes)
+	c.nodes = slices.DeleteFunc(c.nodes, func(n Node) bool {
+		marked := exists(c.removalMark(n.Name))
+		if marked {
+			slog.Warn("not starting a node that was removed: to add it anew, delete its mark", "mark", c.removalMark(n.Name))
+		}
+		return marked
+	})
+	if listed > 0 && len(c.nodes) == 0 {
+		return fmt.Errorf("%w: to add the machine anew, delete %s", ErrNoNodeLeft, c.removalMark("*"))
+	}
+	return nil
+}
