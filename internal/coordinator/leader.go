@@ -179,7 +179,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	}
 	if serving {
 		l.queue.takeBatch(func(r *control.Request) *control.Reply {
-			if r.Ban != nil && l.epochs.BanWaits(now, b, *r.Ban) {
+			if r.Ban != nil && l.epochs.BanWaits(now, b, *r.Ban) || r.Status && l.statusWaits(now) {
 				return nil
 			}
 			return l.serveAndAudit(now, b, r)

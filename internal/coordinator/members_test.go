@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -414,5 +415,20 @@ func TestTheOnlyPairIsNotRearrangedWhenOneMergerIsDown(t *testing.T) {
 	w.Run(2 * time.Minute)
 	if !reflect.DeepEqual(w.view().Layouts, before) {
 		t.Fatal(w.view().Layouts)
+	}
+}
+
+func TestANewLeaderDoesNotCallStationsDownThatAreAboutToCall(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.elect("coordinator-1")
+	var status *api.ClusterStatus
+	w.leader.Do(func(node.Now) {
+		w.leader.coordinator.Handle(&control.Request{Status: true}, func(r *control.Reply) { status = r.Status })
+	})
+	w.Run(3 * time.Second)
+	for _, n := range status.Nodes {
+		if view.Role(n.Role) == view.Station && !n.Alive {
+			t.Errorf("%s is called down", n.Name)
+		}
 	}
 }

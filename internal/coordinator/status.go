@@ -17,6 +17,12 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
+// statusWaits reports whether a new leader should give its stations their turn to call, before it says that some are down.
+func (l *leader) statusWaits(now node.Now) bool {
+	return now.Mono-l.registry.Started < nodes.TickInterval &&
+		slices.ContainsFunc(l.registry.All, func(m *nodes.Member) bool { return m.Role == view.Station && m.Listed && !m.Reported() })
+}
+
 func (l *leader) status(now node.Now) *api.ClusterStatus {
 	v := &l.state.View
 	s := &api.ClusterStatus{
