@@ -106,7 +106,7 @@ func usualPorts(coordinators []api.Coordinator) (port, etcdPort string) {
 		_, etcdPort, _ := net.SplitHostPort(c.EtcdAddress)
 		ports = append(ports, [2]string{port, etcdPort})
 	}
-	if ports = slices.Compact(ports); len(ports) == 1 {
+	if len(slices.Compact(ports)) == 1 {
 		return ports[0][0], ports[0][1]
 	}
 	return "8400", "8401"

@@ -75,6 +75,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	server.Memory = p.LimitMemory(c.MemoryMB) / 2 // the rest is for requests, subscribers and garbage
 	process.PreferHugePages(server.Memory)
 	server.Control.SetCredentials(p.CoordinatorCredentials())
+	server.Control.CurrentToken = p.CurrentRootToken
 	server.Mount(p.Mux)
 	c.Page.Demo = c.DemoControls != ""
 	if c.Page.Demo {

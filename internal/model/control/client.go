@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -31,10 +32,11 @@ type Client struct {
 	HTTP *http.Client
 	// TokenOf, if set before any call, returns the token of the user for whom a call is made.
 	TokenOf func(context.Context) Token
-
-	token string
+	// CurrentToken, if set before any call, is asked for the root token when a request fails.
+	CurrentToken func() string
 
 	mu     sync.Mutex
+	token  string
 	urls   []string
 	leader string    // the best guess
 	origin Origin    // from the view
@@ -146,10 +148,7 @@ func (c *Client) try(ctx context.Context, url string, body []byte, limit time.Du
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/cbor")
-	if c.token != "" {
-		request.Header.Set("Authorization", "Bearer "+c.token)
-	}
-	response, err := c.HTTP.Do(request)
+	response, err := c.do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -162,6 +161,25 @@ func (c *Client) try(ctx context.Context, url string, body []byte, limit time.Du
 		return nil, fmt.Errorf("%s: %.200s", url, bytes.TrimSpace(text))
 	}
 	return Decode[Reply](text)
+}
+
+// do sends a request with the client's token. After any failure the next request has the current token, since a node
+// that lacks a view cannot say that a token is wrong.
+func (c *Client) do(request *http.Request) (*http.Response, error) {
+	c.mu.Lock()
+	token := c.token
+	c.mu.Unlock()
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := c.HTTP.Do(request)
+	if (err != nil || response.StatusCode != http.StatusOK) && c.CurrentToken != nil {
+		current := c.CurrentToken()
+		c.mu.Lock()
+		c.token = cmp.Or(current, c.token)
+		c.mu.Unlock()
+	}
+	return response, err
 }
 
 func (c *Client) likelyLeader() string {

@@ -41,10 +41,7 @@ func (c *Client) toEach(ctx context.Context, urls []string, method, path string,
 			if err != nil {
 				return
 			}
-			if c.token != "" {
-				request.Header.Set("Authorization", "Bearer "+c.token)
-			}
-			if response, err := c.HTTP.Do(request); err == nil {
+			if response, err := c.do(request); err == nil {
 				defer response.Body.Close()
 				handle(url, response)
 			}

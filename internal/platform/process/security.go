@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -45,6 +46,8 @@ func (p *Process) loadSecrets() (err error) {
 		return errors.New("--public-cert: it needs --tls-cert as well")
 	case p.Self.Role == view.Gateway && root != "" && p.rootToken == "":
 		return errors.New("--root-token-file: a gateway without a certificate sends the token to the coordinators, so its digest is not enough")
+	case p.Self.Role == view.Coordinator && root != "":
+		p.Mux.Preauthorized = p.hasCurrentRootToken
 	}
 	return nil
 }
@@ -79,6 +82,26 @@ func (p *Process) CoordinatorCredentials() (token string, security *tls.Config) 
 		return "", p.Identity.PeerConfig(view.Coordinator)
 	}
 	return p.rootToken, nil
+}
+
+// Without TLS a gateway shows the root token to the coordinators. When an operator replaces it, the nodes restart one by one, so both
+// ends read their files again rather than lose each other meanwhile.
+
+// CurrentRootToken returns what a gateway without a certificate now has in its file, or none.
+func (p *Process) CurrentRootToken() (token string) {
+	if p.Identity == nil {
+		token, _, _ = access.ReadRoot(p.options.RootTokenFile)
+	}
+	return token
+}
+
+func (p *Process) hasCurrentRootToken(r *http.Request) bool {
+	token, isBearer := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+	if !isBearer {
+		return false
+	}
+	_, digest, err := access.ReadRoot(p.options.RootTokenFile)
+	return err == nil && access.DigestOf(token) == digest
 }
 
 // CheckExposure refuses an address beyond loopback, unless the node is protected or told that it need not be.

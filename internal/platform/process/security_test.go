@@ -3,6 +3,7 @@ package process
 import (
 	"encoding/json"
 	"io"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/mockserver"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -80,5 +83,30 @@ func TestATokenForMetricsNeedNotReadAnswers(t *testing.T) {
 	p.Mux.ServeHTTP(routes, httptest.NewRequest("GET", access.RoutesPath, nil))
 	if found := regexp.MustCompile(`"GET /metrics","needs":[^}]*"read"`).FindString(routes.Body.String()); found != "" {
 		t.Error(found)
+	}
+}
+
+func TestAGatewayReachesCoordinatorsThatStartedWithAnotherRootToken(t *testing.T) {
+	for _, order := range [][]view.Role{{view.Gateway, view.Coordinator}, {view.Coordinator, view.Gateway}} {
+		file := filepath.Join(t.TempDir(), "root-token")
+		started := map[view.Role]*Process{}
+		for _, role := range order {
+			os.WriteFile(file, []byte(access.NewSecret()), 0o600)
+			started[role] = &Process{Self: view.Node{Role: role}, options: Options{Security: Security{RootTokenFile: file}}}
+			if err := started[role].loadSecrets(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		started[view.Coordinator].Mux.Handle("POST "+control.Path, access.Administer, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Write([]byte{0xa0}) // an empty reply
+		}))
+		server := mockserver.Start(started[view.Coordinator].Mux)
+		defer server.Close()
+		client := control.NewClient(server.URL)
+		client.SetCredentials(started[view.Gateway].CoordinatorCredentials())
+		client.CurrentToken = started[view.Gateway].CurrentRootToken
+		if _, err := client.Call(t.Context(), &control.Request{Status: true}); err != nil {
+			t.Errorf("when the %s has the old token: %v", order[0], err)
+		}
 	}
 }
