@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/known"
 )
 
 // startElsewhere starts a station that has stopped with a folder, on another port for nodes.
@@ -59,4 +60,19 @@ func TestAGroupWhoseStationsAreStoppedAndMovedTogetherLosesNothing(t *testing.T)
 		t.Errorf("the last reading before the move: %+v", a)
 	}
 	d.AwaitStatus("the seconds in doubt", func(s api.Status) bool { return s.Groups[0].Repair == "" })
+}
+
+func TestAGroupWhoseStationsStopInOrderSoonSavesOnOtherMachinesWithEmptyFolders(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-group-that-has-moved-waits-for-its-autonomy")
+	d := startDiskLossTest(t)
+	d.save()
+	for _, name := range d.members {
+		d.Terminate(name)
+	}
+	for _, name := range d.members {
+		d.startElsewhere(name, map[string]string{"--dir": t.TempDir(), "--machine-id": "new-" + name, "--boot-id": name})
+	}
+	d.awaitNewEpoch()
+	d.save()
 }

@@ -26,3 +26,5 @@ That argument does not cover stations that stop in order and are replaced by emp
 In internal/coordinator/epochs, `TestAGroupSavesOnceItsMembersSuccessorsFindThemGone` and `TestAGroupSoonSavesElsewhereOnceOneStationHasAnOldMachinesID`. `TestAGroupSavesSoonAfterAllItsMachinesAreLostAndReplaced` there is expected to fail.
 
 **How it ended.** The status now names `--machine-id`. `TestAGroupSoonSavesElsewhereOnceOneStationHasAnOldMachinesID` holds both the wait and its end.
+
+**Still open after a stop in order.** `TestAGroupWhoseStationsStopInOrderSoonSavesOnOtherMachinesWithEmptyFolders` in cmd/gridline is expected to fail.

@@ -34,3 +34,5 @@ With the store there, a gateway reads it as it starts. In three unmarked starts,
 
 **Tests:** `TestWhatOnlyTheStoreMasksIsNotCountedByTheMergersWhileTheStoreIsAway`, now on real processes with marked folders, and `TestNoWindowIsCompleteWhileTheStoreMayHaveOtherMasksNorOneFromBeforeAMove`.
 `TestAnUnmarkedSnapshotAnswersLikeAPowerCutUntilTheStoreGivesItTheLaterMasks` is of the statement.
+
+**Still open without the mark,** while the store is away: an independent check got `ok` with 500 masked readings. `TestAnUnmarkedSnapshotLiftsNoMaskWhileTheStoreIsAway` is expected to fail. Mending it means giving up the promise above.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 )
 
@@ -357,6 +358,25 @@ func TestADeadOneOfThreeIsMovedToAnotherMachine(t *testing.T) {
 		if said := w.former[0].process.member.Obstacle(); !strings.Contains(said, "has been moved") {
 			w.fail("the old machine says %q", said)
 		}
+		w.expectWrites()
+	})
+}
+
+func TestAMemberWithAnOldDiskAndOldFlagsFindsThoseThatHaveMoved(t *testing.T) {
+	known.Bug(t, "moved-coordinators-are-not-found")
+	tell(t, func(w *world) {
+		if len(w.names) != 3 {
+			return
+		}
+		stayed, old := w.names[0], *w.hosts[w.names[0]].disk
+		for _, name := range w.names[1:] {
+			w.move(name)
+			w.order(recoveryLimit, name, Place{URL: w.hosts[name].url, Address: w.hosts[name].url})
+			w.expectVoters(2*recoveryLimit, w.names...)
+		}
+		w.killAll()
+		spoilWith(w, stayed, old)
+		w.bringBack(w.names)
 		w.expectWrites()
 	})
 }
