@@ -63,6 +63,7 @@ type harness struct {
 
 // A host runs one gateway. Its view trails the leader's by some milliseconds.
 type host struct {
+	ownMaps memfiles.Store
 	node.Env
 	*Server
 	web     *httptest.Server
@@ -106,7 +107,7 @@ func (r *harness) startAs(name string) *host {
 	h := &host{updates: make(chan *view.Update, 1000)}
 	var ctx context.Context
 	ctx, h.stop = context.WithCancel(r.t.Context())
-	h.Server = New(ctx, h, Options{Name: name, Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks, History: &r.files, OwnMaps: new(memfiles.Store), longOutbox: 64, pace: testPace})
+	h.Server = New(ctx, h, Options{Name: name, Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks, History: &r.files, OwnMaps: &h.ownMaps, longOutbox: 64, pace: testPace})
 	mux := access.NewRouter(access.NewKeyring(r.root))
 	h.Mount(mux)
 	h.web = mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {

@@ -18,6 +18,7 @@ import (
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/history/compactor"
+	"github.com/gridline/gridline/internal/history/networkfiles"
 	"github.com/gridline/gridline/internal/model/labels"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -42,6 +43,7 @@ const (
 type historyHandlers struct {
 	*compactor.Handle
 	backend *backend
+	maps    networkfiles.Copies
 	ctx     context.Context // ends the jobs that outlive their requests
 	users   chan struct{}   // a semaphore of the full turns
 	brief   chan struct{}   // and one of the brief turn

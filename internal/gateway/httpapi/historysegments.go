@@ -2,8 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"net/http"
 	"slices"
 
@@ -68,6 +66,7 @@ func (h *historyHandlers) placesOf(ctx context.Context, r *historyRequest, queri
 func (h *historyHandlers) namedSegments(ctx context.Context, r *historyRequest, q *gateway.Query, versions []view.NetworkVersion, has []bool) ([]gateway.Place, error) {
 	places, lacking := make([]gateway.Place, len(r.Segments)), slices.Clone(r.Segments)
 	var searched []string
+	var lost error // of a map that may have the segments which are not found
 	for _, v := range slices.Backward(versions[max(0, len(versions)-versionsSearched):]) {
 		searched = append(searched, v.Version)
 	}
@@ -81,13 +80,18 @@ func (h *historyHandlers) namedSegments(ctx context.Context, r *historyRequest, 
 			}
 			searched = append(searched, slices.DeleteFunc(older, func(version string) bool { return slices.Contains(searched, version) })...)
 		}
-		if n == len(searched) {
+		if n == len(searched) && lost != nil {
+			return nil, lost
+		} else if n == len(searched) {
 			break
 		}
 		m, err := h.mapWithAny(ctx, searched[n], lacking)
-		if err != nil {
+		if networkfiles.IsLost(err) {
+			lost = err
+		} else if err != nil {
 			return nil, err
-		} else if m == nil {
+		}
+		if m == nil {
 			continue
 		}
 		choice := r.choice
@@ -162,7 +166,7 @@ func (h *historyHandlers) numbersIn(ctx context.Context, version string, places 
 		if m == nil {
 			if loaded, _ := inspect(h.backend, func(node.Now) *gateway.Map { return h.backend.Map(version) }); loaded != nil {
 				m = loaded.Map
-			} else if m, err = networkfiles.Read(ctx, h.Store, version); errors.Is(err, fs.ErrNotExist) { // It costs only its own bins.
+			} else if m, err = h.maps.Read(ctx, version); networkfiles.IsLost(err) { // It costs only its own bins.
 				h.Log.Error("the store of history lacks a map, so the bins that were matched to it are incomplete", "error", err)
 				return slices.Repeat([]int32{-1}, len(places)), nil
 			} else if err != nil {

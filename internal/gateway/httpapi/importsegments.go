@@ -9,7 +9,6 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/history"
-	"github.com/gridline/gridline/internal/history/networkfiles"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -59,7 +58,7 @@ func (h *historyHandlers) segmentsImported(ctx context.Context, in *struct{ Body
 	_, err = storeCharged(ctx, h, func(ctx context.Context, kept *history.History) (*struct{}, int, error) {
 		defer h.times.lock(firstMS, firstMS+hourMS-1)()
 		segmentsOf := func(version string) (int, error) {
-			m, err := networkfiles.Read(ctx, h.Store, version)
+			m, err := h.maps.Read(ctx, version)
 			if errors.Is(err, fs.ErrNotExist) {
 				return 0, history.ErrRowsLost
 			} else if err != nil {

@@ -18,7 +18,6 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/history"
-	"github.com/gridline/gridline/internal/history/networkfiles"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/mistake"
 	"github.com/gridline/gridline/internal/model/view"
@@ -44,7 +43,6 @@ type networkHandlers struct {
 	backend *backend
 	history *historyHandlers
 	alerts  *alertHandlers
-	files   networkfiles.Copies
 }
 
 func (h *networkHandlers) register(rs *routes) {
@@ -129,7 +127,7 @@ func (h *networkHandlers) put(ctx context.Context, in *mapRequest) (*putReply[ap
 	principal.ChargeStore(m.Bytes())
 	// The files come first, so that no row names a map that has fewer than two copies. Writing it again mends a store that has lost it.
 	_, err = useStore(ctx, h.history, func(ctx context.Context, _ *history.History) (*struct{}, error) {
-		return nil, h.files.Write(ctx, m)
+		return nil, h.history.maps.Write(ctx, m)
 	})
 	if err != nil {
 		return nil, err
@@ -372,7 +370,7 @@ func (h *historyHandlers) mapWithAny(ctx context.Context, version string, ids []
 		return m, nil
 	}
 	m, err := readStore(ctx, h, func(ctx context.Context, _ *history.History) (*roads.Map, error) {
-		return networkfiles.Read(ctx, h.Store, version)
+		return h.maps.Read(ctx, version)
 	})
 	if err != nil || ids != nil && !slices.ContainsFunc(ids, func(id string) bool { _, has := m.Find(id); return has }) {
 		return nil, err

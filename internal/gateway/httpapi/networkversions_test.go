@@ -152,9 +152,8 @@ func TestAPutKeepsTheSettingsThatItDoesNotGive(t *testing.T) {
 	}
 }
 
-func TestTheHistoryOfAClosedStreetIsFoundByTheMapOfItsBins(t *testing.T) {
-	r := newHarness(t, 1)
-	first := r.addNetwork(3)
+// storeBin stores a bin of "roads" on some map, with one reading on segment 5, and returns the path of that segment's history.
+func (r *harness) storeBin(on api.Network) string {
 	r.mu.Lock()
 	c, q, kept := r.view.City, r.view.Queries["roads"], &history.History{Store: &r.files, Cluster: r.view.Cluster.ID}
 	r.mu.Unlock()
@@ -162,20 +161,46 @@ func TestTheHistoryOfAClosedStreetIsFoundByTheMapOfItsBins(t *testing.T) {
 	readings.Add(5, 900, 1, keyed.Counted)
 	bin, length := reading.SecondOf(hourAgo), reading.Second(c.HistoryBinS)
 	binner := history.NewSegmentBinner(c, q, bin, 1, []history.CountedSpan{{
-		VersionSpan: history.VersionSpan{Version: first.Version, Oldest: bin, Newest: bin}, Region: tally.Unmapped(first.Version, first.Segments),
+		VersionSpan: history.VersionSpan{Version: on.Version, Oldest: bin, Newest: bin}, Region: tally.Unmapped(on.Version, on.Segments),
 		Lots: []*tally.Lot{{Source: keyed.Source{Step: bin, Run: readings.Run()}}}, Missing: func() *tally.Conditions { return new(tally.Conditions) },
 	}})
 	binner.MakeAll()
 	file, err := binner.File(history.Everywhere, history.AllSegments)
 	r.must(err)
-	r.must(kept.WriteSegments(t.Context(), file))
+	r.must(kept.WriteSegments(r.t.Context(), file))
+	return fmt.Sprintf("/v1/queries/roads/history?from_ms=%d&to_ms=%d&segment=%s", bin.Millis(), (bin + length).Millis(), segmentID(5))
+}
+
+func TestAnOldMapThatIsDamagedInTheStoreIsReadFromTheGatewaysFolderOrElseCostsOnlyItsBins(t *testing.T) {
+	for status, hasCopy := range map[string]bool{api.OK: true, api.Incomplete: false} {
+		r := newHarness(t, 1)
+		first := r.addNetwork(3)
+		path, second := r.storeBin(first), r.editTown(gridTown(4))
+		r.setVersions(view.NetworkVersion{Version: second.Version, Segments: second.Segments})
+		file := networkfiles.Folder + "/" + first.Version + "/map.cbor.zst"
+		r.must(r.files.Write(t.Context(), file, []byte("damaged")))
+		if !hasCopy {
+			r.must(r.gateways[0].ownMaps.Remove(t.Context(), file))
+		}
+		var got struct{ Answers []api.Answer }
+		r.getJSON(path, &got)
+		if len(got.Answers) != 1 || got.Answers[0].Status != status {
+			t.Errorf("want %s, got %+v", status, got.Answers)
+		}
+	}
+}
+
+func TestTheHistoryOfAClosedStreetIsFoundByTheMapOfItsBins(t *testing.T) {
+	r := newHarness(t, 1)
+	first := r.addNetwork(3)
+	path := r.storeBin(first)
 	for edit := range versionsSearched + 1 {
 		m := gridTown(2)
 		m.AccuracyM = float64(10 + edit)
 		r.editTown(m)
 	}
 	var got struct{ Answers []api.Answer }
-	r.getJSON(fmt.Sprintf("/v1/queries/roads/history?from_ms=%d&to_ms=%d&segment=%s", bin.Millis(), (bin+length).Millis(), segmentID(5)), &got)
+	r.getJSON(path, &got)
 	if len(got.Answers) != 1 || got.Answers[0].Count != 1 || got.Answers[0].NetworkVersion != first.Version {
 		t.Errorf("got %+v", got.Answers)
 	}

@@ -73,10 +73,10 @@ type Server struct {
 
 // New makes a gateway and its API. What they do in the background ends with ctx.
 func New(ctx context.Context, host Host, o Options) *Server {
-	b := newBackend(host)
+	b, maps := newBackend(host), networkfiles.Copies{Own: o.OwnMaps, Shared: o.History}
 	if o.History != nil {
 		b.LoadMap = func(version string) (*roads.Map, error) {
-			m, err := networkfiles.Copies{Own: o.OwnMaps, Shared: o.History}.Read(ctx, version)
+			m, err := maps.Read(ctx, version)
 			if err != nil && ctx.Err() == nil {
 				o.Log.Error("cannot load a network's map, so its windows are gaps here", "error", err)
 			}
@@ -93,6 +93,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	handle := &compactor.Handle{Name: o.Name, Store: o.History, Log: o.Log, Gateway: b.Gateway, Env: storeEnv{b, &s.routes.memory}}
 	s.compactor = compactor.New(ctx, handle, cmp.Or(o.pace, compactor.UsualPace))
 	history := newHistoryHandlers(ctx, b, handle)
+	history.maps = maps
 	s.alerts = &alertHandlers{backend: b, host: newRulerHost(ctx, b, o, history)}
 	questions := newQuestionHandlers(b, history, &s.routes.memory)
 	handle.Mergers = &questions.mergers
@@ -101,7 +102,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		history,
 		&travelHandlers{backend: b, history: history},
 		&bottleneckHandlers{backend: b, history: history},
-		&networkHandlers{backend: b, history: history, alerts: s.alerts, files: networkfiles.Copies{Own: o.OwnMaps, Shared: o.History}},
+		&networkHandlers{backend: b, history: history, alerts: s.alerts},
 		&findHandlers{backend: b, streets: cmp.Or(o.Streets, &streets.Map{}), ranker: &ranker{backend: b}},
 		questions,
 		&answerHandlers{backend: b},

@@ -61,3 +61,17 @@ func (w within) Write(ctx context.Context, name string, data []byte) error {
 func (w within) Remove(ctx context.Context, name string) error {
 	return w.whole.Remove(ctx, path.Join(w.folder, name))
 }
+
+func copyIfAbsent(ctx context.Context, from, to store.Store, version string) error {
+	if _, err := sizeOf(ctx, to, version); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	file, err := readFile(ctx, from, version)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return to.Write(ctx, nameOf(version), file)
+}

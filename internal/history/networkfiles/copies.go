@@ -1,9 +1,11 @@
 package networkfiles
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -17,6 +19,9 @@ type Copies struct {
 	Own    store.Store // may be nil
 	Shared store.Store // the store of history
 }
+
+// comparedBytes is about how much of the store's maps one call of Keep reads to look for damage, since a bucket charges for that.
+const comparedBytes = 16 << 20
 
 // unlistedFor is how long a node keeps its copy of a map that no network lists, since the put of that map may still be under way.
 const unlistedFor = 15 * time.Minute
@@ -43,8 +48,8 @@ func (c Copies) Read(ctx context.Context, version string) (*roads.Map, error) {
 	return Read(ctx, c.Shared, version)
 }
 
-// Keep copies each version's file to the place that lacks it, and removes the node's old copies of other versions.
-// A version that both lack is no error here: whoever needs it reports that.
+// Keep copies each version's file to the place that lacks it or has it damaged, and removes the node's old copies of other versions.
+// Large maps are compared only in some of the calls. A version that both lack is no error here: whoever needs it reports that.
 func (c Copies) Keep(ctx context.Context, versions []string) error {
 	old, err := StoredBefore(ctx, c.Own, time.Now().Add(-unlistedFor))
 	for _, version := range old {
@@ -52,22 +57,39 @@ func (c Copies) Keep(ctx context.Context, versions []string) error {
 			err = errors.Join(err, Remove(ctx, c.Own, version))
 		}
 	}
-	for _, version := range versions {
-		err = errors.Join(err, copyIfAbsent(ctx, c.Shared, c.Own, version), copyIfAbsent(ctx, c.Own, c.Shared, version))
+	toCompare := int64(comparedBytes)
+	for _, i := range rand.Perm(len(versions)) {
+		size, own := sizeOf(ctx, c.Own, versions[i])
+		_, shared := sizeOf(ctx, c.Shared, versions[i])
+		if own == nil && shared == nil && toCompare <= 0 {
+			continue
+		}
+		toCompare -= size
+		err = errors.Join(err, c.mend(ctx, versions[i]))
 	}
 	return err
 }
 
-func copyIfAbsent(ctx context.Context, from, to store.Store, version string) error {
-	if _, err := sizeOf(ctx, to, version); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	file, err := readFile(ctx, from, version)
-	if errors.Is(err, fs.ErrNotExist) {
+// mend replaces a copy that is absent or damaged by one that is sound.
+func (c Copies) mend(ctx context.Context, version string) error {
+	own, ownErr := readFile(ctx, c.Own, version)
+	shared, sharedErr := readFile(ctx, c.Shared, version)
+	if ownErr == nil && sharedErr == nil && bytes.Equal(own, shared) {
 		return nil
 	}
-	if err != nil {
-		return err
+	if ownErr == nil {
+		_, ownErr = decode(own, version)
 	}
-	return to.Write(ctx, nameOf(version), file)
+	if sharedErr == nil {
+		_, sharedErr = decode(shared, version)
+	}
+	switch {
+	case ownErr == nil && IsLost(sharedErr):
+		return c.Shared.Write(ctx, nameOf(version), own)
+	case sharedErr == nil && IsLost(ownErr):
+		return c.Own.Write(ctx, nameOf(version), shared)
+	case errors.Is(ownErr, fs.ErrNotExist) && errors.Is(sharedErr, fs.ErrNotExist):
+		return nil
+	}
+	return errors.Join(ownErr, sharedErr)
 }

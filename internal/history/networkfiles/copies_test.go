@@ -40,6 +40,13 @@ func TestAMapOutlastsTheLossOfEitherCopy(t *testing.T) {
 	_, err = c.Read(ctx, version)
 	must(err)
 
+	for _, damaged := range []string{own, shared} {
+		must(os.WriteFile(filepath.Join(damaged, nameOf(version)), []byte("damaged"), 0o600))
+		must(c.Keep(ctx, []string{version}))
+		_, err = Read(ctx, store.Folder(damaged), version)
+		must(err)
+	}
+
 	must(c.Write(ctx, m))
 	must(c.Keep(ctx, nil))
 	_, err = Read(ctx, c.Own, version) // Its put may be under way.

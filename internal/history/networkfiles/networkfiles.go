@@ -6,6 +6,7 @@ package networkfiles
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"path"
@@ -28,17 +29,31 @@ func Write(ctx context.Context, s store.Store, m *roads.Map) error {
 	return Copies{Shared: s}.Write(ctx, m)
 }
 
+// ErrDamaged is matched by the error of a file that could be read, but is not its version's map.
+var ErrDamaged = errors.New("a merger or gateway that has a sound copy mends it within minutes, and otherwise it must be put again")
+
+// IsLost reports whether an error says that a map is absent or damaged, and not that it cannot be read just now.
+func IsLost(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) }
+
 // Read loads a version's map, which takes about half a second for a million segments. The error matches fs.ErrNotExist if the store lacks it.
 func Read(ctx context.Context, s store.Store, version string) (m *roads.Map, _ error) {
 	file, err := readFile(ctx, s, version)
 	if err == nil {
-		m, err = roads.DecodeMap(file)
+		m, err = decode(file, version)
 	}
+	if err != nil {
+		return nil, fmt.Errorf("the map %s in the store of history: %w", nameOf(version), err)
+	}
+	return m, nil
+}
+
+func decode(file []byte, version string) (*roads.Map, error) {
+	m, err := roads.DecodeMap(file)
 	if err == nil && m.Version() != version {
 		err = fmt.Errorf("it holds version %s", m.Version())
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the map %s in the store of history: %w", nameOf(version), err)
+		return nil, fmt.Errorf("%w; %w", err, ErrDamaged)
 	}
 	return m, nil
 }
