@@ -147,7 +147,7 @@ func (s *Source) newReplayer(task task) (*replayer, error) {
 func (r *replayer) replay(ctx context.Context, sending context.Context, fail func(error)) {
 	for ctx.Err() == nil {
 		if !r.assign() {
-			r.follow(ctx)
+			r.follow(ctx, fail)
 		}
 		if len(r.passes) == 0 || !r.hasRoom(time.Now()) {
 			load.SleepUntil(ctx, time.Now().Add(linger))

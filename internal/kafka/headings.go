@@ -3,7 +3,6 @@ package kafka
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -112,15 +111,23 @@ func (s *Source) lookBack(ctx context.Context, ends map[topicPartition]int64, se
 }
 
 // follow gives a replayer a Filler that knows the vehicles as they were where its passes stand. It is called when a pass does not go on from
-// what the replayer read last.
-func (r *replayer) follow(ctx context.Context) {
-	maps.DeleteFunc(r.readTo, func(l *ledger, _ int64) bool { return l.isRevoked() || time.Since(r.readAt) > settleWithin })
-	for _, p := range r.passes {
-		r.readTo[p.ledger] = min(p.next, p.until())
+// what the replayer read last. A vehicle's earlier readings may be in any partition, so it looks back from that time in the others too.
+func (r *replayer) follow(ctx context.Context, fail func(error)) {
+	r.fetchForTurn(ctx, &r.reader, r.passes, fail)
+	clear(r.readTo)
+	ends, since := map[topicPartition]int64{}, time.Now()
+	for of, p := range r.passes {
+		ends[of] = min(p.next, p.until())
+		r.readTo[p.ledger] = ends[of]
+		if p.queue.bytes > 0 {
+			since = earlier(since, p.queue.fetches[0].Records[0].Timestamp)
+		}
 	}
-	ends := map[topicPartition]int64{}
-	for l, offset := range r.readTo {
-		ends[l.topicPartition] = offset
+	for _, l := range r.ledgers.list() {
+		if settled, known := l.settledUpTo(); known && r.passes[l.topicPartition] == nil {
+			ends[l.topicPartition] = min(settled.Offset, r.firstSince(ctx, l.topicPartition, max(since.UnixMilli(), 0), settled.Offset))
+			r.readTo[l] = ends[l.topicPartition]
+		}
 	}
 	r.headings = r.lookBack(ctx, ends, func([]reading.Reading) {})
 }

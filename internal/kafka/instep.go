@@ -12,8 +12,8 @@ import (
 const (
 	// mostInTurn is how many messages the passes take in one turn.
 	mostInTurn = maxReplaying / 4
-	// A turn waits for every pass's next messages for at most stepPatience, and only while the others' take under mostQueuedBytes.
-	stepPatience, mostQueuedBytes = time.Second, 64 << 20
+	// A pass's next messages are awaited once for stepPatience, and only while the others' take under mostQueuedBytes.
+	stepPatience, mostQueuedBytes = 5 * time.Second, 64 << 20
 	// A pass that has been ahead of the others for mostIdleTurns goes on even so.
 	mostIdleTurns = 8
 )
@@ -23,6 +23,7 @@ type queue struct {
 	fetches   []kgo.FetchPartition
 	bytes     int
 	idleTurns int
+	overdue   bool // the others go on without it, until it has messages again
 }
 
 func sizeOf(records []*kgo.Record) (bytes int) {
@@ -38,9 +39,15 @@ func (s *Source) fetchForTurn(ctx context.Context, r *reader, passes map[topicPa
 	for began := time.Now(); ctx.Err() == nil; {
 		queued, lacking := 0, false
 		for _, p := range passes {
-			queued, lacking = queued+p.queue.bytes, lacking || p.queue.bytes == 0 && !p.hasReadAll()
+			queued, lacking = queued+p.queue.bytes, lacking || p.queue.bytes == 0 && !p.hasReadAll() && !p.queue.overdue
 		}
-		if waited := time.Since(began); queued > 0 && !lacking || queued > mostQueuedBytes || waited > stepPatience || queued == 0 && waited >= replayPoll {
+		waited := time.Since(began)
+		if queued > 0 && !lacking || queued == 0 && !lacking && waited >= replayPoll {
+			return
+		} else if queued > mostQueuedBytes || waited > stepPatience {
+			for _, p := range passes {
+				p.queue.overdue = p.queue.bytes == 0 && waited > stepPatience || p.queue.overdue
+			}
 			return
 		}
 		polling, cancel := context.WithTimeout(ctx, replayPoll)
@@ -57,6 +64,7 @@ func enqueue(passes map[topicPartition]*pass, fetches kgo.Fetches) {
 	fetches.EachPartition(func(fetch kgo.FetchTopicPartition) {
 		if p := passes[topicPartition{fetch.Topic, fetch.Partition}]; p != nil && len(fetch.Records) > 0 {
 			p.queue.fetches, p.queue.bytes = append(p.queue.fetches, fetch.FetchPartition), p.queue.bytes+sizeOf(fetch.Records)
+			p.queue.overdue = false
 		}
 	})
 }

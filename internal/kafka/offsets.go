@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -123,6 +124,12 @@ func (ls *ledgers) of(partition topicPartition) *ledger {
 		ls.all[partition] = newLedger(partition)
 	}
 	return ls.all[partition]
+}
+
+func (ls *ledgers) list() []*ledger {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	return slices.Collect(maps.Values(ls.all))
 }
 
 // revoke gives up some partitions. Whoever reads them next begins at their committed offsets, so their backlogs are dropped.

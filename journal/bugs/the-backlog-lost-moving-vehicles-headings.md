@@ -10,6 +10,8 @@ Fixed. A wrong answer.
 
 **Fix.** It keeps its vehicles while it goes on from where it was. Otherwise it first looks back, with the code that a source uses when it is given a partition. It goes through the partitions in step, by their timestamps.
 
+A first version looked back only in the partitions that had a range. Twenty runs of the test on busy cores showed that a vehicle's earlier reading may be in another.
+
 **Cost.** A backlog begins a second later, or up to a tenth of `late_s` if the broker is slow, and up to 64 MB of messages wait for a partition that is behind. The look back has a second, so on a feed too large for that, a seldom-reporting vehicle's first reading in a backlog can still lack its heading.
 
 **Tests.** `TestMovingVehiclesKeepTheirHeadingsThroughAnOutageOfTheStations` in cmd/gridline, and `TestPassesGoThroughTheirPartitionsInStep` in internal/kafka.
