@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -19,6 +21,8 @@ import (
 const (
 	// newCoordinatorsFile is where an operator puts the hosts, as one line.
 	newCoordinatorsFile = "new-coordinators"
+	// refusedSuffix ends the name of the file that takes its place if it is refused, with the reason.
+	refusedSuffix       = ".refused"
 	newCoordinatorsPoll = 250 * time.Millisecond
 )
 
@@ -36,11 +40,13 @@ func (c *Cluster) followCoordinators(ctx context.Context, log *slog.Logger) {
 			continue
 		}
 		hosts := strings.Fields(strings.ReplaceAll(string(text), ",", " "))
+		os.Remove(path + refusedSuffix)
 		err := os.Remove(path)
 		if err == nil {
 			err = c.changeCoordinators(hosts)
 		}
 		if err != nil {
+			err = errors.Join(err, os.WriteFile(path+refusedSuffix, fmt.Appendf(text, "%v\n", err), 0o600))
 			log.Error("cannot take the new coordinators", "file", path, "error", err)
 		} else {
 			log.Info("took the new coordinators: give --coordinators the same before the next start", "hosts", hosts)
@@ -56,10 +62,10 @@ func (c *Cluster) changeCoordinators(hosts []string) error {
 	switch {
 	case err != nil:
 		return err
-	case len(hosts) != len(former) && (len(hosts) != 5 || len(former) != 3):
+	case len(hosts) != len(former) && (min(len(hosts), len(former)) < quorum.MinVoters || len(hosts) > quorum.MaxVoters):
 		return fmt.Errorf("%d coordinators cannot become %d", len(former), len(hosts))
-	case placeOf(hosts, part.Host) != placeOf(former, part.Host) || nameOn(hosts, part.Host) != nameOn(former, part.Host):
-		return fmt.Errorf("%s must keep its name and its place in the list, or be restarted", part.Host)
+	case nameOn(hosts, part.Host) != nameOn(former, part.Host):
+		return fmt.Errorf("%s must keep its coordinator, or be restarted", part.Host)
 	case slices.Equal(hosts, former):
 		return nil
 	}
@@ -84,8 +90,4 @@ func (c *Cluster) changeCoordinators(hosts []string) error {
 		return writeJSON(path, c.Manifest())
 	}
 	return nil
-}
-
-func placeOf(named []string, host string) int {
-	return slices.Index(named, nameOn(named, host)+"="+host)
 }

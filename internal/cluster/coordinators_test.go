@@ -55,12 +55,22 @@ func TestNewCoordinatorsRestartAMachinesCoordinatorAlone(t *testing.T) {
 
 func TestAListThatWouldStrandAMachinesCoordinatorIsRefused(t *testing.T) {
 	c := idleMachine(t)
-	for _, list := range []string{"", "b", "a b", "a b c d", "b a c", "a d c", "a b a"} {
+	for _, list := range []string{"", "b", "a b", "a b c d e f", "coordinator-0=b coordinator-1=a c", "a d c", "a b a"} {
 		if err := c.changeCoordinators(strings.Fields(list)); err == nil || !c.Running("coordinator-1") {
 			t.Errorf("%q is taken", list)
 		}
 	}
-	if err := c.changeCoordinators(strings.Fields("a b c d e")); err != nil {
-		t.Error(err)
+}
+
+// Coordinators are added and removed without a restart of the machines, whose flags may therefore be of any length.
+func TestNewCoordinatorsMayBeMoreOrFewer(t *testing.T) {
+	c := idleMachine(t)
+	for _, list := range []string{"a b c d e", "a b x", "a b x y", "b x y"} {
+		if err := c.changeCoordinators(strings.Fields(list)); err != nil {
+			t.Errorf("%q: %v", list, err)
+		}
+	}
+	if argv := c.Node("gateway-b-0").Argv; !slices.Contains(argv, "coordinator-1=b:8400,coordinator-2=x:8400,coordinator-3=y:8400") {
+		t.Errorf("the gateway would start as %q", argv)
 	}
 }

@@ -1,6 +1,6 @@
 # A refused removal had already removed a coordinator
 
-**Found by** reading `gridline machine remove` for steps that come before a refusal. It was not run.
+**Found by** an independent test of the operator's tools, with five coordinators and three stations.
 
 **Cause.** The command removed the coordinator first, and only then could the leader refuse to drain a station that was needed, or the last gateway.
 

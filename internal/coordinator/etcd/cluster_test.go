@@ -1,8 +1,10 @@
 package etcd
 
 import (
+	"errors"
 	"strings"
 	"testing"
+	"time"
 )
 
 // found writes the row that creates a cluster, and waits until every member knows of it.
@@ -80,4 +82,21 @@ func TestRealFoldersThatArePutBackOneByOneOutlastAStartOnEmptyOnes(t *testing.T)
 	}
 	c.saved = saved
 	c.write(1)
+}
+
+func TestAMemberThatCopiesALogWhichItIsTooOldForStops(t *testing.T) {
+	c := newTestCluster(t)
+	c.found("newer")
+	c.stop(2)
+	c.wipe(2)
+	c.configs[2].ClusterOf = func(Row) string { return "" }
+	c.start(2)
+	select {
+	case err := <-c.failed:
+		if !errors.Is(err, errNewerCluster) {
+			t.Error(err)
+		}
+	case <-time.After(time.Minute):
+		t.Errorf("it waits, and says %q", c.members[2].Obstacle())
+	}
 }

@@ -94,6 +94,9 @@ func (e *Embedded) takeSteps(ctx context.Context) error {
 			failure = e.takeLog(ctx, step)
 			err = e.install()
 			log, _ := e.inspect()
+			if err := checkKnown(log); err != nil {
+				return err
+			}
 			e.done(step, log, errors.Join(failure, err))
 		}
 		if err == nil && failure != nil {
@@ -124,7 +127,15 @@ func (e *Embedded) done(step quorum.Step, log quorum.Log, err error) {
 	}
 }
 
-var errNewerCluster = errors.New("the cluster's upgrade has been finalized, and this program is too old for it: start the new program on this folder")
+var errNewerCluster = fmt.Errorf("%w: the cluster's upgrade has been finalized, and this program is too old for it: start the new program on this folder", ErrStopped)
+
+// checkKnown stops a member whose log, be it its own or a copy, needs a newer program. It would otherwise pass for another cluster's.
+func checkKnown(log quorum.Log) error {
+	if log.Committed && log.Cluster == "" {
+		return errNewerCluster
+	}
+	return nil
+}
 
 // open tells the member what its disk holds, and gives it a new run.
 func (e *Embedded) open() error {
@@ -136,9 +147,8 @@ func (e *Embedded) open() error {
 		return errTooFewPeers
 	}
 	log, generation := e.inspect()
-	if log.Committed && log.Cluster == "" {
-		// Stop here. The folder would otherwise pass for another cluster's, which an operator is told to empty.
-		return errNewerCluster
+	if err := checkKnown(log); err != nil {
+		return err
 	}
 	if log.Damage != "" {
 		e.config.Log.Warn("etcd's data is damaged, and will be replaced", "damage", log.Damage)

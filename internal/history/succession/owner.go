@@ -59,7 +59,7 @@ func claimsAmong(entries []store.Entry) (clusters []string) {
 
 // ErrHandedOver is the error of every use of the store by a cluster that has a successor.
 func ErrHandedOver(successor string) error {
-	return fmt.Errorf("cluster %s has taken over this cluster's history: stop this one, or to move back, stop both, start this one on empty folders, and restore a backup", successor)
+	return fmt.Errorf("cluster %s has taken over this cluster's history: stop this one, or to move back, stop both, start this one on empty folders (keep its old ones), and restore a backup", successor)
 }
 
 // Renew says that a cluster runs.

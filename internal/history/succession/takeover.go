@@ -31,7 +31,7 @@ var (
 	ErrOtherBins = errors.New("the other cluster had another history_bin_s")
 )
 
-const startAnew = "stop both, start this cluster on empty folders, and restore again"
+const startAnew = "stop both, start this cluster on empty folders (keep its old ones), and restore again"
 
 // longestUnstated is how much of its own time a cluster makes incomplete without being told when the senders moved.
 const longestUnstated reading.Second = 3600
@@ -157,7 +157,7 @@ func (t *Takeover) addFolder(ctx context.Context, p *Plan, owner string) error {
 		return refusef("the bins of cluster %s end at %s, and its saved readings need them up to %s. Start it again until \"gridline status\" reports nothing about history and that time has passed, "+
 			"or finish copying its folder; then %s. Or give those readings up, and say with --moved since when the senders have sent everything here", owner, date(binsEnd), date(t.Written), startAnew)
 	case end > first+1 && end <= first+reading.Second(t.City.Schedule.First()/time.Second)+1:
-		return refusef("this cluster began a grace before its start, at %s, which would cut off what cluster %s stored until %s: start it on empty folders again once a grace has passed since then. "+
+		return refusef("this cluster began a grace before its start, at %s, which would cut off what cluster %s stored until %s: start it on empty folders (keep its old ones) again once a grace has passed since then. "+
 			"Or give that up with --moved", date(first), owner, date(end))
 	case end > first+1:
 		return refusef("cluster %s ran on after this one began at %s, and one history has one owner at a time: %s. "+
@@ -190,7 +190,7 @@ func (t *Takeover) checkFit(ctx context.Context, p *Plan) error {
 		if shared, err := kept.HasAny(ctx, t.Keys); err != nil {
 			return err
 		} else if shared {
-			return refusef("this cluster has given its queries generations that those of cluster %s had too: start it on empty folders, and restore before you add any", folder.Cluster)
+			return refusef("this cluster has given its queries generations that those of cluster %s had too: start it on empty folders (keep its old ones), and restore before you add any", folder.Cluster)
 		}
 		end, otherCity, err := (&archive.Archive{Store: t.Store, Cluster: folder.Cluster, City: t.City, Log: t.Log}).Survey(ctx)
 		if err != nil {

@@ -56,5 +56,5 @@ func (m *Member) describeStranger(peer *Status) string {
 		}
 		return "cluster " + s.Cluster
 	}
-	return peer.Name + " has the folder of " + of(peer) + ", while this one has that of " + of(&m.own) + " (stop whichever is wrong, and put its folder back or empty it)"
+	return peer.Name + " has the folder of " + of(peer) + ", while this one has that of " + of(&m.own) + " (stop whichever is wrong, and put its folder back, or give it a new one and keep the old)"
 }
