@@ -11,6 +11,7 @@ const (
 	DoubtWithoutClass   = "without_class"   // readings state no class, and the query has classes
 	DoubtWithoutTag     = "without_tag"     // readings state no tag, or no class, and the query has tags
 	DoubtMixed          = "mixed"           // the query has MixedWith, or most of a segment's readings could be another segment's; a gateway adds this reason to FindDoubt's
+	DoubtLimitChanged   = "limit_changed"   // a segment's limit changed within the period, which is judged by the last; a gateway adds this too
 )
 
 // NotKnown is the value of WithoutHeading, WithoutClass or WithoutTag where the answer cannot give the count.
@@ -90,6 +91,8 @@ func DoubtText(reason string) string {
 		return "readings state no tag"
 	case DoubtMixed:
 		return "another road's readings are mixed in"
+	case DoubtLimitChanged:
+		return "the limit changed within the period"
 	}
 	return reason
 }

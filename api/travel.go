@@ -60,6 +60,7 @@ type Reliability struct {
 	LengthM      float64 `json:"length_m" doc:"The route's length."`
 	FreeFlowS    float64 `json:"free_flow_s" doc:"At the limits."`
 	AssumedLimit bool    `json:"assumed_limit,omitempty" doc:"As for a route."`
+	MapChanged   bool    `json:"map_changed,omitempty" doc:"The route or its limits changed within the period. length_m and free_flow_s are then the last, and each quarter hour is held against its own."`
 
 	TravelTimes
 	LOTTR   *float64            `json:"lottr,omitempty" doc:"The level of travel time reliability: the greatest of the periods'. Under 1.5 is reliable. Absent unless each period that was selected has one."`

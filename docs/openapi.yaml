@@ -266,7 +266,7 @@ components:
             - integer
             - "null"
         doubt:
-          description: "When ok, empty or withheld: why these readings may not be those of the road. The reasons are unobserved, refused, silent, without_heading, without_class, without_tag and mixed. Without readings, one refusal or one reading that lacks a field is enough. The figures are true of the saved readings, but no verdict, rank or end of an alert rests on them. Absent if there is no doubt."
+          description: "When ok, empty or withheld: why these readings may not be those of the road. The reasons are unobserved, refused, silent, without_heading, without_class, without_tag, mixed and limit_changed. Without readings, one refusal or one reading that lacks a field is enough. The figures are true of the saved readings, but no verdict, rank or end of an alert rests on them. Absent if there is no doubt."
           items:
             enum:
               - unobserved
@@ -276,6 +276,7 @@ components:
               - without_class
               - without_tag
               - mixed
+              - limit_changed
             type: string
           type:
             - array
@@ -4604,6 +4605,11 @@ components:
           format: double
           type:
             - number
+            - "null"
+        map_changed:
+          description: The route or its limits changed within the period. length_m and free_flow_s are then the last, and each quarter hour is held against its own.
+          type:
+            - boolean
             - "null"
         mean_at_least:
           description: Some were blocked, or left out for a queue that may be another road's. So the mean, the delay and the travel time index may be too low.

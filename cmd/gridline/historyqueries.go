@@ -64,6 +64,8 @@ func (f *binFlags) chooseQueries(ctx context.Context, c *client.Client) (queries
 		return matchingQueries(ctx, find, []string{"*"}, search)
 	case f.Generation == 0:
 		return matchingQueries(ctx, find, f.IDs, search)
+	case f.Search != "" || f.Selector != "" || f.Geometry:
+		return nil, errors.New("--generation takes no --search, --selector or --geometry; name segments with --segment ID, or leave that out for all")
 	}
 	for _, id := range f.IDs {
 		if len(f.Segment) == 0 {

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -37,6 +38,7 @@ type historyTable struct {
 // A tablePlace is what a file says of a place in each of its rows.
 type tablePlace struct {
 	limitMPS float64 // of a segment
+	isListed bool    // its query exists, so that its thresholds are known
 	ways     string
 	shape    int64 // with --geometry: an index into the table's texts, plus 1
 }
@@ -44,12 +46,15 @@ type tablePlace struct {
 // placeOf leaves a deleted query without a shape.
 func (t *historyTable) placeOf(q *api.Registered) (p tablePlace) {
 	if q.Segment != "" {
-		p.limitMPS, p.ways = q.LimitMPS, strings.Trim(fmt.Sprint(q.OSMWayIDs), "[]")
+		p.isListed, p.limitMPS, p.ways = q.Name != "", q.LimitMPS, strings.Trim(fmt.Sprint(q.OSMWayIDs), "[]")
 	}
 	if !t.Geometry {
 		return p
 	}
-	shape, err := (&geojson.Geometry{Type: q.Area.Type, Coordinates: &q.Area.Coordinates}).Decode()
+	var positions any
+	_ = json.Unmarshal(q.Area.Coordinates, &positions) // What is no shape fails below.
+	flat, _ := json.Marshal(withoutHeights(positions))
+	shape, err := (&geojson.Geometry{Type: q.Area.Type, Coordinates: new(json.RawMessage(flat))}).Decode()
 	if err != nil {
 		return p
 	}
@@ -65,6 +70,18 @@ func (t *historyTable) placeOf(q *api.Registered) (p tablePlace) {
 	}
 	p.shape = 1 + t.indexOf(text)
 	return p
+}
+
+// withoutHeights leaves two numbers in each position of some nested lists. A query does not use the others.
+func withoutHeights(coordinates any) any {
+	list, _ := coordinates.([]any)
+	for i, member := range list {
+		if _, isNumber := member.(float64); isNumber {
+			return list[:min(len(list), 2)]
+		}
+		list[i] = withoutHeights(member)
+	}
+	return list
 }
 
 func (f *stepFlags) isCSV() bool { return filepath.Ext(f.Out) == ".csv" }
@@ -86,9 +103,14 @@ func (t *historyTable) setPlace(p tablePlace) {
 	}
 }
 
+// isJudgedByLimit reports whether an answer's only threshold, if it has one, is the limit that its segment had at the time.
+func (t *historyTable) isJudgedByLimit(a *api.Answer) bool {
+	return a.Segment != "" && !t.ownThresholds && t.places[placeID(a.Query, a.Segment)].isListed
+}
+
 // shareName returns the name of the column for the share above a speed. Segments with different limits share one column.
 func (t *historyTable) shareName(a *api.Answer, mps float64) string {
-	if a.Segment != "" && len(a.Above) == 1 && !t.ownThresholds && mps == t.places[placeID(a.Query, a.Segment)].limitMPS {
+	if len(a.Above) == 1 && t.isJudgedByLimit(a) {
 		return "above_limit"
 	}
 	if t.thresholds[mps] == "" {
@@ -134,7 +156,7 @@ func (t *historyTable) addRow(s *step) {
 			t.set("segment", cmp.Or(label, s.Segment))
 		}
 	case t.Out == "":
-		t.set("query", label)
+		t.set("query", cmp.Or(label, placeID(s.Query, s.Segment)))
 	default:
 		if !t.ofQuestion {
 			t.set("query", s.Query)
@@ -145,7 +167,14 @@ func (t *historyTable) addRow(s *step) {
 		if label != "" && label != placeID(s.Query, s.Segment) {
 			t.set("name", label)
 		}
-		t.setPlace(t.places[placeID(s.Query, s.Segment)])
+		place := t.places[placeID(s.Query, s.Segment)]
+		if s.Status == api.OK && t.isJudgedByLimit(&s.Answer) {
+			place.limitMPS = 0
+			for _, share := range s.Above {
+				place.limitMPS = share.SpeedMPS
+			}
+		}
+		t.setPlace(place)
 	}
 	if road := t.mixedWith[s.Query]; road != "" {
 		t.set("mixed_with", road)

@@ -211,4 +211,7 @@ func printReliability(w *tabwriter.Writer, r *api.Reliability) {
 			floor+index(p.TravelTimeIndex), index(p.PlanningTimeIndex), index(p.LOTTR), p.QuarterHours, strings.Join(without, ", "))
 	}
 	fmt.Fprintln(w, "\nTTI is the mean, and PTI p95, over the time at the limits. LOTTR is p80 over p50, and is reliable under 1.5. A figure needs 20 quarter hours.")
+	if r.MapChanged {
+		fmt.Fprintln(w, "The route or its limits changed within the period. Each quarter hour is held against the limits of its time.")
+	}
 }

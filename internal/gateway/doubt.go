@@ -30,6 +30,9 @@ func (e *Event) DescribeLacks(to *api.Answer) {
 	if e.Mixed() {
 		to.Doubt = append(to.Doubt, api.DoubtMixed)
 	}
+	if e.limitChanged() && to.Count > 0 {
+		to.Doubt = append(to.Doubt, api.DoubtLimitChanged)
+	}
 }
 
 // Mixed reports whether the answer's road cannot be told apart from another road, such as a street above a tunnel. Nearly all
@@ -79,7 +82,7 @@ func (q *Query) EmptyUnnoticedS() int {
 func (e *Event) appendLacks(b []byte) []byte {
 	from := &e.Answer
 	b = appendObserved(append(b, `,"observed":`...), from.Observed)
-	if from.LacksNothing() && !e.lacksUnjudged() && !e.Query.Floored && !e.Mixed() {
+	if from.LacksNothing() && !e.lacksUnjudged() && !e.Query.Floored && !e.Mixed() && !e.limitChanged() {
 		return b
 	}
 	var a api.Answer
@@ -114,3 +117,5 @@ func (e *Event) appendLacks(b []byte) []byte {
 	}
 	return append(b, ']')
 }
+
+func (e *Event) limitChanged() bool { return e.Step != nil && e.Step.LimitChanged }

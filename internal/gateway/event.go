@@ -151,6 +151,7 @@ type Step struct {
 	StandingUnknown bool
 	Suspended       bool
 	Version         string // of a segment's network, if all of the step's bins have the same
+	LimitChanged    bool   // the segment had several limits in the step, which is judged by the last
 	UnjudgedUnknown bool
 
 	LoweredForUnjudged float64 // as in history.Answer

@@ -27,7 +27,7 @@ func (e *Event) Traffic() (t travel.Traffic) {
 	if t.State == travel.Measured && e.Mixed() {
 		t.State = travel.Mixed
 	}
-	if !a.LacksNothing() || e.lacksUnjudged() || t.State != travel.Measured {
+	if !a.LacksNothing() || e.lacksUnjudged() || e.limitChanged() || t.State != travel.Measured {
 		var described api.Answer
 		e.DescribeLacks(&described)
 		t.Doubt = described.Doubt

@@ -22,6 +22,7 @@ type Period struct {
 	from, to, step, bin reading.Second
 	days                [7]bool // from Monday
 	hours               [24]bool
+	leftOut             [hour / quarter]bool // of the quarters of each hour
 	zone                *time.Location
 	hoursInCycle        int // 24 or 168 if the steps are the hours of a day or of a week
 	partial             bool
@@ -119,6 +120,14 @@ func parseHours(text string) (first, last int, ok bool) {
 // quarter is a quarter hour. Every zone's hours begin on one.
 const quarter = 900
 
+// OnlyQuarter selects just one quarter of each selected hour, counting from 0.
+func (p *Period) OnlyQuarter(nth int) {
+	for i := range p.leftOut {
+		p.leftOut[i] = i != nth
+	}
+	p.countBins()
+}
+
 func (p *Period) countBins() {
 	p.selected = make([]int, max(p.hoursInCycle, int((p.to-p.from)/p.step)))
 	for start := p.from; start < p.to; {
@@ -135,7 +144,7 @@ func (p *Period) StepOf(start reading.Second) (step int, selected bool) {
 	_, offset := time.Unix(int64(start), 0).In(p.zone).Zone()
 	const thursday = 3 * day // of the epoch
 	hourOfWeek := int((start + reading.Second(offset) + thursday) / hour % (7 * 24))
-	selected = p.days[hourOfWeek/24] && p.hours[hourOfWeek%24]
+	selected = p.days[hourOfWeek/24] && p.hours[hourOfWeek%24] && !p.leftOut[(start+reading.Second(offset)+thursday)%hour/quarter]
 	if p.hoursInCycle > 0 {
 		return hourOfWeek % p.hoursInCycle, selected
 	}

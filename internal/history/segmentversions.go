@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -74,21 +77,44 @@ func areOutdated(batches []segmentBatch, n view.Network, q *view.Query, length r
 	return false
 }
 
-// VersionsOfBins returns the versions of a network that a query's stored bins have in a span of time, the latest first.
-func (h *History) VersionsOfBins(ctx context.Context, q *view.Query, from, to reading.Second) (versions []string, _ error) {
+// A MapSpan is the bins of one version of a network, from some second until the next span begins.
+type MapSpan struct {
+	Version string
+	From    reading.Second
+}
+
+// MapsOfBins returns the versions that a query's stored bins have in a span of time, in order of time. It goes by the bins, since
+// those of an import or a backup may have any version. A time without bins belongs to the span before it, or to the first.
+func (h *History) MapsOfBins(ctx context.Context, q *view.Query, from, to, length reading.Second) (spans []MapSpan, _ error) {
+	const headersAtOnce = 16
 	files, err := h.segmentFiles(ctx, from, to)
-	slices.SortFunc(files, func(a, b segmentFile) int { return cmp.Compare(b.from, a.from) })
-	for _, f := range files {
-		if err != nil || f.generation != q.HistoryKey() || f.to <= from || f.from >= to {
-			continue
-		}
-		var batches []segmentBatch
-		batches, err = h.batchesOf(ctx, f)
-		for _, b := range slices.Backward(batches) {
-			if b.Oldest < to && !slices.Contains(versions, b.Version) {
-				versions = append(versions, b.Version)
+	files = slices.DeleteFunc(files, func(f segmentFile) bool { return f.generation != q.HistoryKey() || f.to <= from || f.from >= to })
+	batches := make([][]segmentBatch, len(files))
+	var readers errgroup.Group
+	readers.SetLimit(headersAtOnce)
+	for i, f := range files {
+		readers.Go(func() (err error) {
+			batches[i], err = h.batchesOf(ctx, f)
+			return err
+		})
+	}
+	if err := cmp.Or(readers.Wait(), err); err != nil {
+		return nil, err
+	}
+	network, ofBin := h.Networks[q.Network], map[reading.Second]string{}
+	for _, b := range slices.Concat(batches...) {
+		for start := max(b.Oldest, from/length*length); start <= b.Newest && start < to; start += length {
+			if known := ofBin[start]; known == "" || known != b.Version && network.Outdates(q, start, known) {
+				ofBin[start] = b.Version
 			}
 		}
 	}
-	return versions, err
+	for _, start := range slices.Sorted(maps.Keys(ofBin)) {
+		if len(spans) == 0 {
+			spans = append(spans, MapSpan{ofBin[start], from})
+		} else if spans[len(spans)-1].Version != ofBin[start] {
+			spans = append(spans, MapSpan{ofBin[start], start})
+		}
+	}
+	return spans, nil
 }

@@ -106,6 +106,7 @@ const DOUBTS = {
     mark: () => "tags missing", title: "Tags missing",
     why: ({ without_tag }) => `${unjudged(without_tag)} no tag or no class, which a place for one route or fleet needs`,
   },
+  limit_changed: { mark: () => "two limits", title: "The limit changed", why: () => "The limit here changed within this period" },
 };
 
 const unjudged = (count) => (count > 0 ? `${counted(count, "reading")} here had` : "Readings here may have had");

@@ -19,7 +19,7 @@ const (
 	mostScreened = 1 << 30
 )
 
-// past ranks the bottlenecks of a period, on the network's newest map.
+// past ranks the bottlenecks of a period, each on the map of its time.
 func (h *bottleneckHandlers) past(ctx context.Context, in *bottleneckRequest, n *gateway.Network, choice gateway.Choice) (list api.Bottlenecks, _ error) {
 	c, err := h.backend.city()
 	if err != nil {
@@ -34,45 +34,20 @@ func (h *bottleneckHandlers) past(ctx context.Context, in *bottleneckRequest, n 
 	if err != nil {
 		return list, err
 	}
-	q, m := &queries[0], cmp.Or(n.NextMap, n.Map)
-	ranking, segments := travel.Ranking{Roads: q.RoadsOf(m)}, choice.Among(q, m)
-	if bins := int64(len(segments)) * ((r.ToMS - r.FromMS) / 1000 / int64(c.HistoryBinS)); bins > mostScreened {
-		return list, invalid("query.from_ms", "the %d segments have %d bins in that period, and the most is %d; give a shorter period, a bbox or a selector", len(segments), bins, mostScreened)
-	}
-	places, below := make([]gateway.Place, len(segments)), make([]answer.Mean, len(segments))
-	for i, s := range segments {
-		places[i], below[i] = gateway.Place{Query: q, Map: m, Segment: s}, answer.Mean(1000*ranking.Roads.SlowMPS(s)+1)
-	}
+	var ranking travel.Ranking
 	var stored, selected int
-	search := slowSearch{historyHandlers: h.history, query: q, places: places, below: below, numbers: map[string][]int32{}}
-	inQuarter := int(travel.QuarterHourS / stepS)
-	for part := range partsOf(r.HistoryRequest, inQuarter*min(max(screenedAtOnce/max(len(places), 1)/(travel.QuarterHourS/c.HistoryBinS), 1), history.MaxSteps/inQuarter)) {
-		period, err := periodOf(&part)
-		var quarters *history.Period
-		whole := wholeQuarters(part)
-		if err == nil && whole.FromMS < whole.ToMS {
-			quarters, err = periodOf(&whole)
+	err = h.history.eachMap(ctx, &queries[0], r.HistoryRequest, cmp.Or(n.NextMap, n.Map), func(part api.HistoryRequest, m *gateway.Map) error {
+		search := newSlowSearch(h.history, &queries[0], m, choice)
+		if bins := int64(len(search.places)) * ((r.ToMS - r.FromMS) / 1000 / int64(c.HistoryBinS)); bins > mostScreened {
+			return invalid("query.from_ms", "the %d segments have %d bins in that period, and the most is %d; give a shorter period, a bbox or a selector", len(search.places), bins, mostScreened)
 		}
-		if err != nil {
-			return list, err
-		}
-		found, err := readStore(ctx, h.history, func(ctx context.Context, kept *history.History) (slowSteps, error) {
-			return search.read(ctx, kept, period, quarters)
-		})
-		if err != nil {
-			return list, err
-		}
-		stored, selected = stored+found.stored, selected+found.selected
-		for step := 0; step < len(found.byStep); {
-			start, end := period.Span(step)
-			if whole.FromMS <= start.Millis() && start.Millis() < whole.ToMS {
-				ranking.AddQuarter(found.byQuarter[(start.Millis()-whole.FromMS)/quarterMS], found.byStep[step:step+inQuarter], start.Millis())
-				step += inQuarter
-			} else {
-				ranking.Add(found.byStep[step], start.Millis(), end.Millis())
-				step++
-			}
-		}
+		ranking.Roads = queries[0].RoadsOf(m)
+		err := search.rank(ctx, &ranking, part, c.HistoryBinS, periodOf)
+		stored, selected = stored+search.stored, selected+search.selected
+		return err
+	})
+	if err != nil {
+		return list, err
 	}
 	list = api.Bottlenecks{StartMS: r.FromMS, EndMS: r.ToMS, Covered: shareOf(stored, selected)}
 	list.Bottlenecks, list.Total = ranking.Worst(in.Limit)
@@ -94,15 +69,59 @@ type slowSteps struct {
 	stored, selected  int
 }
 
-// A slowSearch is what all parts of one period share.
+// A slowSearch finds the slow segments of one map.
 type slowSearch struct {
 	*historyHandlers
 	query  *gateway.Query
 	places []gateway.Place
 	below  []answer.Mean
 
+	stored, selected int // bins, so far
+
 	mu      sync.Mutex
 	numbers map[string][]int32 // of the places, by the version of the map, which may take seconds to read
+}
+
+func newSlowSearch(h *historyHandlers, q *gateway.Query, m *gateway.Map, choice gateway.Choice) *slowSearch {
+	s := &slowSearch{historyHandlers: h, query: q, numbers: map[string][]int32{}}
+	for _, segment := range choice.Among(q, m) {
+		s.places, s.below = append(s.places, gateway.Place{Query: q, Map: m, Segment: segment}), append(s.below, answer.Mean(1000*q.RoadsOf(m).SlowMPS(segment)+1))
+	}
+	return s
+}
+
+// rank adds the steps of a request to a ranking.
+func (s *slowSearch) rank(ctx context.Context, ranking *travel.Ranking, r api.HistoryRequest, binS int, periodOf func(*api.HistoryRequest) (*history.Period, error)) error {
+	inQuarter := int(travel.QuarterHourS / r.StepS)
+	for part := range partsOf(r, inQuarter*min(max(screenedAtOnce/max(len(s.places), 1)/(travel.QuarterHourS/binS), 1), history.MaxSteps/inQuarter)) {
+		period, err := periodOf(&part)
+		var quarters *history.Period
+		whole := wholeQuarters(part)
+		if err == nil && whole.FromMS < whole.ToMS {
+			quarters, err = periodOf(&whole)
+		}
+		if err != nil {
+			return err
+		}
+		found, err := readStore(ctx, s.historyHandlers, func(ctx context.Context, kept *history.History) (slowSteps, error) {
+			return s.read(ctx, kept, period, quarters)
+		})
+		if err != nil {
+			return err
+		}
+		s.stored, s.selected = s.stored+found.stored, s.selected+found.selected
+		for step := 0; step < len(found.byStep); {
+			start, end := period.Span(step)
+			if whole.FromMS <= start.Millis() && start.Millis() < whole.ToMS {
+				ranking.AddQuarter(found.byQuarter[(start.Millis()-whole.FromMS)/quarterMS], found.byStep[step:step+inQuarter], start.Millis())
+				step += inQuarter
+			} else {
+				ranking.Add(found.byStep[step], start.Millis(), end.Millis())
+				step++
+			}
+		}
+	}
+	return nil
 }
 
 func (s *slowSearch) numbersOf(ctx context.Context, version string) (_ []int32, err error) {

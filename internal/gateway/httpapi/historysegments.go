@@ -73,7 +73,7 @@ func (h *historyHandlers) namedSegments(ctx context.Context, r *historyRequest, 
 	for n, recent := 0, len(searched); len(lacking) > 0; n++ {
 		if n == recent {
 			older, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) ([]string, error) {
-				return kept.VersionsOfBins(ctx, &q.Query, reading.SecondOf(r.FromMS), reading.SecondOf(r.ToMS))
+				return h.versionsOfBins(ctx, kept, q, reading.SecondOf(r.FromMS), reading.SecondOf(r.ToMS))
 			})
 			if err != nil {
 				return nil, err
@@ -112,7 +112,7 @@ func (h *historyHandlers) namedSegments(ctx context.Context, r *historyRequest, 
 }
 
 // readPlaces returns the answers of all steps of each place in turn.
-func (h *historyHandlers) readPlaces(ctx context.Context, kept *history.History, places []gateway.Place, period *history.Period) (historyEvents, error) {
+func (h *historyHandlers) readPlaces(ctx context.Context, kept *history.History, r *historyRequest, places []gateway.Place, period *history.Period) (historyEvents, error) {
 	events := make(historyEvents, len(places)*period.Steps())
 	var whole []*view.Query
 	var wholeAt []int
@@ -122,7 +122,7 @@ func (h *historyHandlers) readPlaces(ctx context.Context, kept *history.History,
 		}
 		if places[first].Map == nil {
 			whole, wholeAt = append(whole, &places[first].Query.Query), append(wholeAt, first)
-		} else if err := h.readSegments(ctx, kept, places[first:end], period, events[first*period.Steps():end*period.Steps()]); err != nil {
+		} else if err := h.readSegments(ctx, kept, r, places[first:end], period, events[first*period.Steps():end*period.Steps()]); err != nil {
 			return nil, err
 		}
 	}
@@ -134,30 +134,69 @@ func (h *historyHandlers) readPlaces(ctx context.Context, kept *history.History,
 	})
 }
 
-// readSegments fills in the answers of some segments of one query.
-func (h *historyHandlers) readSegments(ctx context.Context, kept *history.History, places []gateway.Place, period *history.Period, events historyEvents) error {
-	q, asks, limits := places[0].Query, make([]history.SegmentAsk, len(places)), make([][1]reading.Speed, len(places))
-	for i, p := range places {
-		asks[i].Thresholds = p.Thresholds(&limits[i])
-	}
-	numbers := func(version string) ([]int32, error) { return h.numbersIn(ctx, version, places) }
-	versions, err := kept.AnswerSegments(ctx, &q.Query, asks, numbers, period, func(a *history.Answer) {
-		e := &events[a.Query*period.Steps()+a.Step]
-		*e = historyEvent(q, period, a)
-		e.Row = gateway.Row{Map: places[a.Query].Map, Segment: places[a.Query].Segment, Left: gateway.NotInStream, CloseCalls: a.CloseCalls}
-	})
+// readSegments fills in the answers of some segments of one query. Each step is judged by the limit that the segment had then.
+func (h *historyHandlers) readSegments(ctx context.Context, kept *history.History, r *historyRequest, places []gateway.Place, period *history.Period, events historyEvents) error {
+	steps, past := period.Steps(), &pastLimits{historyHandlers: h, request: r, places: places, others: map[string][]gateway.Place{}}
+	versions, err := answerSegments(ctx, kept, places, period, func(version string) ([]int32, error) { return past.numbersIn(ctx, version) },
+		func(place, step int, e gateway.Event) { events[place*steps+step] = e })
 	if err != nil {
 		return err
 	}
+	ofStep, err := past.versionsOfSteps(ctx, kept, period, versions, events)
+	if err != nil {
+		return err
+	}
+	for version, others := range past.others {
+		isLatest := func(versions []string) bool { return len(versions) > 0 && versions[0] == version }
+		var some []gateway.Place
+		var at []int
+		for i, p := range others {
+			if p.Map != nil {
+				some, at = append(some, p), append(at, i)
+			}
+		}
+		if len(some) == 0 || !slices.ContainsFunc(ofStep, isLatest) {
+			continue
+		}
+		_, err := answerSegments(ctx, kept, some, period, func(version string) ([]int32, error) { return h.numbersIn(ctx, version, some) },
+			func(place, step int, e gateway.Event) {
+				if isLatest(ofStep[step]) {
+					events[at[place]*steps+step] = e
+				}
+			})
+		if err != nil {
+			return err
+		}
+	}
 	for i := range events {
-		events[i].Step.Version = versions[i%len(versions)]
+		events[i].Step.Version, events[i].Step.LimitChanged = versions[i%steps], past.differ(i/steps, ofStep[i%steps])
 	}
 	return nil
 }
 
+// answerSegments judges some segments of one query by their own maps. It returns the version of each step, as History.AnswerSegments does.
+func answerSegments(
+	ctx context.Context, kept *history.History, places []gateway.Place, period *history.Period, numbers history.SegmentNumbers, emit func(place, step int, e gateway.Event),
+) ([]string, error) {
+	q, asks, limits := places[0].Query, make([]history.SegmentAsk, len(places)), make([][1]reading.Speed, len(places))
+	for i, p := range places {
+		asks[i].Thresholds = p.Thresholds(&limits[i])
+	}
+	return kept.AnswerSegments(ctx, &q.Query, asks, numbers, period, func(a *history.Answer) {
+		e := historyEvent(q, period, a)
+		e.Row = gateway.Row{Map: places[a.Query].Map, Segment: places[a.Query].Segment, Left: gateway.NotInStream, CloseCalls: a.CloseCalls}
+		emit(a.Query, a.Step, e)
+	})
+}
+
 // numbersIn returns the number of each of some segments in a version, or -1. It is called in a turn at the store.
-func (h *historyHandlers) numbersIn(ctx context.Context, version string, places []gateway.Place) (numbers []int32, err error) {
-	var m *roads.Map
+func (h *historyHandlers) numbersIn(ctx context.Context, version string, places []gateway.Place) ([]int32, error) {
+	numbers, _, err := h.findIn(ctx, version, places)
+	return numbers, err
+}
+
+// findIn is numbersIn, and also returns the version's map if some of the segments are of another and it could be read.
+func (h *historyHandlers) findIn(ctx context.Context, version string, places []gateway.Place) (numbers []int32, m *roads.Map, err error) {
 	for _, p := range places {
 		if p.Map.Version() == version {
 			numbers = append(numbers, int32(p.Segment))
@@ -168,9 +207,9 @@ func (h *historyHandlers) numbersIn(ctx context.Context, version string, places 
 				m = loaded.Map
 			} else if m, err = h.maps.Read(ctx, version); networkfiles.IsLost(err) { // It costs only its own bins.
 				h.Log.Error("the store of history lacks a map, so the bins that were matched to it are incomplete", "error", err)
-				return slices.Repeat([]int32{-1}, len(places)), nil
+				return slices.Repeat([]int32{-1}, len(places)), nil, nil
 			} else if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 		}
 		s, found := m.Find(p.SegmentID())
@@ -179,5 +218,5 @@ func (h *historyHandlers) numbersIn(ctx context.Context, version string, places 
 		}
 		numbers = append(numbers, int32(s))
 	}
-	return numbers, nil
+	return numbers, m, nil
 }

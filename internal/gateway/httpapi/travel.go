@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/model/wallclock"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/roads"
 	"github.com/gridline/gridline/internal/roads/travel"
 )
 
@@ -142,17 +144,11 @@ const (
 )
 
 // past returns a route, and its travel time in each selected step of the period. A summary may have more steps than a list.
+// A step has today's route if the map of its time has that, and otherwise that map's route between the same ends. The last is returned.
 func (h *travelHandlers) past(ctx context.Context, in *RouteChoice, r *historyRequest, summary bool) (route travel.Route, times []travel.Step, _ error) {
 	n, _, err := h.backend.network(ctx, in.ID)
 	if err = cmp.Or(err, in.check()); err != nil {
 		return nil, nil, err
-	}
-	r.Segments, r.fields.segments = in.Segments, "query.segments" // the segments may belong to an older map
-	if len(in.Segments) == 0 {
-		if route, err = h.routeOn(ctx, in, n.Query, cmp.Or(n.NextMap, n.Map)); err != nil {
-			return nil, nil, err
-		}
-		r.Segments = slices.Compact(slices.Sorted(slices.Values(route.Describe().Segments)))
 	}
 	queries, periodOf, err := h.history.prepare(ctx, r)
 	if err != nil {
@@ -163,40 +159,85 @@ func (h *travelHandlers) past(ctx context.Context, in *RouteChoice, r *historyRe
 			return nil, nil, err
 		}
 	}
-	places, err := h.history.placesOf(ctx, r, queries)
+	q, newest := &queries[0], cmp.Or(n.NextMap, n.Map)
+	r.Segments, r.fields.segments = in.Segments, "query.segments"
+	var named []gateway.Place // which may belong to older maps
+	var lost error
+	if len(in.Segments) > 0 {
+		named, err = h.history.placesOf(ctx, r, queries)
+	} else if route, lost = h.routeOn(ctx, in, n.Query, newest); !isNotFound(lost) {
+		err = lost
+	}
 	if err != nil {
 		return nil, nil, err
 	}
-	if r.StepS > 0 && (r.ToMS-r.FromMS)/1000/r.StepS*int64(len(places)) > mostRouteAnswers {
-		return nil, nil, invalid("query.from_ms", "the route's %d segments have over %d steps in that period; give a shorter one", len(places), mostRouteAnswers)
+	maps := map[*roads.Map]*gateway.Map{newest.Map: newest}
+	for _, p := range named {
+		route, maps[p.Map.Map] = append(route, q.RoadsOf(p.Map).WholeLeg(p.Segment)), p.Map
 	}
-	placeOf := map[string]int{}
-	for i, p := range places {
-		placeOf[p.SegmentID()] = i
-		if len(in.Segments) > 0 {
-			route = append(route, p.Query.RoadsOf(p.Map).WholeLeg(p.Segment))
+	times = []travel.Step{}
+	today := route
+	err = h.history.eachMap(ctx, q, r.HistoryRequest, newest, func(part api.HistoryRequest, m *gateway.Map) (err error) {
+		then, hasIt := today.On(q.RoadsOf(m))
+		if !hasIt && len(named) == 0 && m != newest {
+			access.PrincipalOf(ctx).RunExpensive(func() { then, err = in.between(meterFor(ctx, "query.destination", "finding the route"), q.RoadsOf(m)) })
 		}
+		switch {
+		case err != nil && !isNotFound(err):
+			return err
+		case then == nil && route == nil:
+			return lost
+		case then != nil:
+			route, maps[m.Map] = then, m
+		} // Otherwise this map has no such route, and the steps have no data.
+		if r.StepS > 0 && (r.ToMS-r.FromMS)/1000/r.StepS*int64(len(route)) > mostRouteAnswers {
+			return invalid("query.from_ms", "the route's %d segments have over %d steps in that period; give a shorter one", len(route), mostRouteAnswers)
+		}
+		more, err := h.timesOf(ctx, r, q, route, maps, part, periodOf)
+		times = append(times, more...)
+		return err
+	})
+	return route, times, err
+}
+
+func isNotFound(err error) bool {
+	refusal, isRefusal := errors.AsType[huma.StatusError](err)
+	return isRefusal && refusal.GetStatus() == http.StatusNotFound
+}
+
+// timesOf returns a route's travel time in each selected step of a part of a request's period.
+func (h *travelHandlers) timesOf(
+	ctx context.Context, r *historyRequest, q *gateway.Query, route travel.Route, maps map[*roads.Map]*gateway.Map,
+	whole api.HistoryRequest, periodOf func(*api.HistoryRequest) (*history.Period, error),
+) (times []travel.Step, _ error) {
+	var places []gateway.Place
+	placeOf := make([]int, len(route))
+	for i, leg := range route {
+		p := gateway.Place{Query: q, Map: maps[leg.Roads.Map], Segment: leg.Segment}
+		if !slices.Contains(places, p) { // A route may pass a segment twice.
+			places = append(places, p)
+		}
+		placeOf[i] = slices.Index(places, p)
 	}
-	ids, times := route.Describe().Segments, []travel.Step{}
-	for part := range partsOf(r.HistoryRequest, min(answersAtOnce/len(places), history.MaxSteps)) {
+	for part := range partsOf(whole, min(answersAtOnce/len(places), history.MaxSteps)) {
 		period, err := periodOf(&part)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		events, err := h.history.read(ctx, r, places, period, false)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		for step := range period.Steps() {
 			if period.Selects(step) {
-				t := route.Step(func(leg int) travel.Traffic { return events[placeOf[ids[leg]]*period.Steps()+step].Traffic() })
+				t := route.Step(func(leg int) travel.Traffic { return events[placeOf[leg]*period.Steps()+step].Traffic() })
 				start, end := period.Span(step)
 				t.StartMS, t.EndMS = start.Millis(), end.Millis()
 				times = append(times, t)
 			}
 		}
 	}
-	return route, times, nil
+	return times, nil
 }
 
 // partsOf divides a request into parts of at most the given number of steps. A part ends at a midnight in UTC if it can, as the store's files do.

@@ -47,15 +47,28 @@ func (h *historyHandlers) usualSpeeds(ctx context.Context, rule *api.Rule, hour 
 		}
 	}
 	for hour, places := range byHour {
-		if err := h.readUsual(ctx, rule, hour, places[:min(len(places), 2*maxUsualPlaces)], speeds); err != nil {
-			return nil, err
+		// A short daily queue hardly lowers its hour's mean, so the slowest quarter counts. The hour's first windows begin in the quarter before it.
+		for _, part := range []usualTime{{hour, wholeHour}, {hour.Add(-time.Hour), 3}, {hour, 0}, {hour, 1}, {hour, 2}, {hour, 3}} {
+			if err := h.readUsual(ctx, rule, part, places[:min(len(places), 2*maxUsualPlaces)], speeds); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return speeds, nil
 }
 
-func (h *historyHandlers) readUsual(ctx context.Context, rule *api.Rule, hour time.Time, places []gateway.Place, speeds map[string]float64) error {
+// A usualTime is an hour of the clock, or one of its quarters.
+type usualTime struct {
+	hour    time.Time
+	quarter int // from 0, or wholeHour
+}
+
+const wholeHour = -1
+
+// readUsual sets the places' speeds from a whole hour. From a quarter, it only lowers them.
+func (h *historyHandlers) readUsual(ctx context.Context, rule *api.Rule, at usualTime, places []gateway.Place, speeds map[string]float64) error {
 	const placesAtOnce = 2000
+	hour := at.hour
 	r := &historyRequest{HistoryRequest: api.HistoryRequest{
 		FromMS: hour.AddDate(0, 0, -usualDays).UnixMilli(), ToMS: hour.Add(-12 * time.Hour).UnixMilli(),
 		Days: "mon-fri", Hours: fmt.Sprintf("%d-%d", hour.Hour(), hour.Hour()+1), TZ: hour.Location().String(), Partial: true,
@@ -64,6 +77,9 @@ func (h *historyHandlers) readUsual(ctx context.Context, rule *api.Rule, hour ti
 		r.Days = "sat-sun"
 	}
 	period, err := h.periodOf(ctx, &r.HistoryRequest, r.fields, hour.Add(-time.Hour).UnixMilli())
+	if err == nil && at.quarter != wholeHour {
+		period.OnlyQuarter(at.quarter)
+	}
 	for some := range slices.Chunk(places, placesAtOnce) {
 		var events historyEvents
 		if err == nil {
@@ -73,7 +89,10 @@ func (h *historyHandlers) readUsual(ctx context.Context, rule *api.Rule, hour ti
 		}
 		for i := range events {
 			if e := &events[i]; e.Answer.Status == answer.OK && e.Answer.Count >= leastUsualCount && !e.Mixed() {
-				speeds[new(alert.SubjectOf(some[i])).Key()] = alert.SpeedOf(rule, e)
+				key, speed := new(alert.SubjectOf(some[i])).Key(), alert.SpeedOf(rule, e)
+				if at.quarter == wholeHour || speed < speeds[key] {
+					speeds[key] = speed
+				}
 			}
 		}
 	}

@@ -69,3 +69,30 @@ func TestARuleHasNoUsualSpeedThatTheFloorWithholdsFromItsOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortDailyQueueIsUsual(t *testing.T) {
+	r := newHarness(t, 1)
+	r.add("school", "free")
+	weekAgo := time.UnixMilli(testStart.Millis()).UTC().Truncate(time.Hour).AddDate(0, 0, -7)
+	for id, atHalfPast := range map[string]uint16{"school": 200, "free": 1400} {
+		past := api.ImportedQuery{Query: id}
+		for quarter, speed := range []uint16{1400, 1400, atHalfPast, 1400} {
+			start := weekAgo.Add(time.Duration(quarter) * 15 * time.Minute)
+			past.Bins = append(past.Bins, api.ImportedBin{StartMS: start.UnixMilli(), SpeedsCMPS: []uint16{speed}, Counts: []uint32{50}})
+		}
+		r.must(r.client(0).ImportHistory(t.Context(), api.Import{Queries: []api.ImportedQuery{past}}))
+	}
+	r.send(answer.Answer{End: testStart + 1})
+	_, err := r.client(0).PutRule(t.Context(), "unusual", api.Rule{Selector: "a!=b", Quantile: 0.5, BelowShareOfUsual: new(0.6)})
+	r.must(err)
+	r.send(r.ok("school", 2, 200), r.ok("free", 2, 200))
+	var a api.Alert
+	await(func() bool {
+		a, err = r.client(0).Alert(t.Context(), "unusual")
+		r.must(err)
+		return a.Matches.Firing+a.Matches.Normal == 2
+	})
+	if *a.Matches != (api.Matches{Firing: 1, Normal: 1}) || a.Queries[0].Query != "free" {
+		t.Errorf("got %+v and %+v", a.Matches, a.Queries)
+	}
+}

@@ -11,13 +11,14 @@ import (
 
 // A Ranking follows the bottlenecks of a period through its steps, and adds them up by their heads.
 type Ranking struct {
-	Roads Roads
+	Roads Roads // of the next step
 	// Unjudged counts the quarter hours of queues that cost as much as a bottleneck, but had too few vehicles to be sure of.
 	Unjudged int
 
 	open   []*Event
 	of     map[*Event]*tally
 	byHead map[string]*tally
+	names  map[string]string // of the heads, which a later map may lack
 }
 
 // A tally sums the duration and lost time of one event, or of all the ended events that were assigned to one head.
@@ -28,6 +29,7 @@ type tally struct {
 	lostHours   float64
 	startMS     int64    // of the event that has the worst step
 	worst       []*Queue // that step's
+	worstOn     Roads
 	worstDelay  float64
 	hoursByHead map[string]float64 // of one event
 }
@@ -78,7 +80,7 @@ func (r *Ranking) AddQuarter(whole []Slow, steps [][]Slow, startMS int64) {
 // Add takes the slow segments of the next step, which are in order.
 func (r *Ranking) Add(slow []Slow, startMS, endMS int64) {
 	if r.of == nil {
-		r.of, r.byHead = map[*Event]*tally{}, map[string]*tally{}
+		r.of, r.byHead, r.names = map[*Event]*tally{}, map[string]*tally{}, map[string]string{}
 	}
 	r.close(startMS)
 	for _, e := range r.Roads.Follow(r.open, r.Roads.Queues(slow), endMS) {
@@ -95,8 +97,9 @@ func (r *Ranking) Add(slow []Slow, startMS, endMS int64) {
 		hours := delay * float64(endMS-startMS) / 3_600_000
 		t.seconds, t.lostHours = t.seconds+(endMS-startMS)/1000, t.lostHours+hours
 		t.hoursByHead[e.Segments[0]] += hours
+		r.names[e.Segments[0]] = string(r.Roads.AppendName(nil, e.Queues[0].Segments[0].Segment))
 		if delay > t.worstDelay || t.worst == nil {
-			t.worst, t.worstDelay = nil, delay
+			t.worst, t.worstOn, t.worstDelay = nil, r.Roads, delay
 			for _, q := range e.Queues { // copies, so that the step's other queues can be freed
 				t.worst = append(t.worst, new(*q))
 			}
@@ -117,7 +120,7 @@ func (r *Ranking) close(atMS int64) {
 		all.events, all.seconds, all.lostHours, r.byHead[head] = all.events+1, all.seconds+t.seconds, all.lostHours+t.lostHours, all
 		all.thin = all.thin || t.thin
 		if t.worstDelay > all.worstDelay || all.worst == nil {
-			all.startMS, all.worst, all.worstDelay = t.startMS, t.worst, t.worstDelay
+			all.startMS, all.worst, all.worstOn, all.worstDelay = t.startMS, t.worst, t.worstOn, t.worstDelay
 		}
 		return true
 	})
@@ -133,9 +136,8 @@ func (r *Ranking) Worst(limit int) (worst []api.Bottleneck, total int) {
 	worst = []api.Bottleneck{}
 	for _, head := range heads[:min(limit, len(heads))] {
 		t := r.byHead[head]
-		b := r.Roads.Describe(t.worst...)
-		s, _ := r.Roads.Find(head)
-		b.Head, b.Name = head, string(r.Roads.AppendName(nil, s))
+		b := t.worstOn.Describe(t.worst...)
+		b.Head, b.Name = head, r.names[head]
 		b.StartMS, b.DurationS, b.Events, b.LostHours, b.Thin = t.startMS, t.seconds, t.events, t.lostHours, t.thin
 		worst = append(worst, b)
 	}

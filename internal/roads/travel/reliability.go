@@ -44,11 +44,12 @@ func (route Route) Step(trafficOf func(leg int) Traffic) Step {
 	return s
 }
 
-// Reliability sums up a route's travel times, which are of quarter hours.
+// Reliability sums up a route's travel times, which are of quarter hours. Each is held against the limits of its own time.
 func (route Route) Reliability(times []Step, zone *time.Location) api.Reliability {
 	whole := route.Time(func(int) Traffic { return Traffic{} })
 	r := api.Reliability{LengthM: whole.LengthM, FreeFlowS: whole.FreeFlowS, AssumedLimit: whole.AssumedLimit, Periods: []api.ReliabilityPeriod{}}
-	r.TravelTimes = summarize(times, r.FreeFlowS)
+	r.TravelTimes = summarize(times)
+	r.MapChanged = slices.ContainsFunc(times, func(t Step) bool { return t.FreeFlowS != r.FreeFlowS || t.LengthM != r.LengthM })
 	worst, allHaveOne := 0.0, true
 	for _, p := range lottrPeriods {
 		own := slices.DeleteFunc(slices.Clone(times), func(t Step) bool {
@@ -58,7 +59,7 @@ func (route Route) Reliability(times []Step, zone *time.Location) api.Reliabilit
 		if len(own) == 0 {
 			continue
 		}
-		period := api.ReliabilityPeriod{Days: p.days, Hours: p.hours, TravelTimes: summarize(own, r.FreeFlowS)}
+		period := api.ReliabilityPeriod{Days: p.days, Hours: p.hours, TravelTimes: summarize(own)}
 		if period.P80S != nil && math.Round(*period.P50S) > 0 { // The rule has whole seconds.
 			period.LOTTR = new(inHundredths(math.Round(*period.P80S) / math.Round(*period.P50S)))
 			worst = max(worst, *period.LOTTR)
@@ -74,14 +75,14 @@ func (route Route) Reliability(times []Step, zone *time.Location) api.Reliabilit
 // summarize returns the mean, percentiles and indices of some quarter hours' travel times. To leave out the blocked ones would make the worst
 // roads look the best. So in the percentiles they count as slower than any other, and a percentile that falls on one is nil.
 // In the mean they count with the least that they took, which makes it a floor.
-func summarize(times []Step, freeFlowS float64) (s api.TravelTimes) {
+func summarize(times []Step) (s api.TravelTimes) {
 	var sorted []float64
-	sum := 0.0
+	var sum, freeFlowS float64
 	s.Without = map[string]int{}
 	for _, t := range times {
 		switch {
 		case t.Reason == api.TravelBlocked:
-			sorted, sum = append(sorted, math.Inf(1)), sum+t.leastS
+			sorted, sum, freeFlowS = append(sorted, math.Inf(1)), sum+t.leastS, freeFlowS+t.FreeFlowS
 			fallthrough
 		case t.EstimateS == nil:
 			s.Without[t.Reason]++
@@ -89,6 +90,7 @@ func summarize(times []Step, freeFlowS float64) (s api.TravelTimes) {
 			s.Without["doubt"]++
 		default:
 			sorted, sum, s.QuarterHours = append(sorted, *t.EstimateS), sum+*t.EstimateS, s.QuarterHours+1
+			freeFlowS += t.FreeFlowS
 		}
 	}
 	if s.QuarterHours < leastQuarterHours || freeFlowS == 0 {
@@ -102,6 +104,7 @@ func summarize(times []Step, freeFlowS float64) (s api.TravelTimes) {
 		return nil
 	}
 	mean := sum / float64(len(sorted))
+	freeFlowS /= float64(len(sorted))
 	s.MeanAtLeast = s.Without[api.TravelBlocked]+s.Without[api.TravelMixed] > 0
 	s.MeanS, s.DelayS, s.TravelTimeIndex = new(inTenths(mean)), new(inTenths(max(mean-freeFlowS, 0))), new(inHundredths(mean/freeFlowS))
 	s.P50S, s.P80S, s.P95S = percentile(50), percentile(80), percentile(95)

@@ -3,6 +3,7 @@ package travel
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/gridline/gridline/internal/roads"
 	"github.com/gridline/gridline/internal/streets"
@@ -61,4 +62,16 @@ func (route Route) Vertices() (n int) {
 		n += l.Roads.PartVertices(l.Segment, l.FromM, l.ToM)
 	}
 	return n
+}
+
+// On returns the same legs on another version of the map, if that has all of them as they are.
+func (route Route) On(other Roads) (same Route, found bool) {
+	for _, l := range route {
+		s, has := other.Find(l.Roads.ID(l.Segment))
+		if !has || math.Abs(other.LengthM(s)-l.Roads.LengthM(l.Segment)) > 1 {
+			return nil, false
+		}
+		same = append(same, Leg{other, s, min(l.FromM, other.LengthM(s)), min(l.ToM, other.LengthM(s))})
+	}
+	return same, same != nil
 }

@@ -65,7 +65,7 @@ func TestTheIndicesFollowTheirDefinitionsByTheLocalClock(t *testing.T) {
 	week := func(change func(time.Time, *api.TravelTime)) api.Reliability {
 		var times []Step
 		for start := monday; start.Before(monday.AddDate(0, 0, 7)); start = start.Add(15 * time.Minute) {
-			estimate := api.TravelTime{StartMS: start.UnixMilli(), EstimateS: new([]float64{20, 22, 24, 30}[start.Minute()/15])}
+			estimate := api.TravelTime{StartMS: start.UnixMilli(), FreeFlowS: 20, EstimateS: new([]float64{20, 22, 24, 30}[start.Minute()/15])}
 			if start.Hour()/4 == 4 && !IsWeekend(start) {
 				*estimate.EstimateS *= 2
 			}

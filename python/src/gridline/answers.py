@@ -90,7 +90,8 @@ class Answer:
     without_class: int | None = None
     """How many readings a query with classes left out because they state no class. It is -1 if that is not known."""
     doubt: tuple[str, ...] = ()
-    """Why these readings may not be those of the road: `unobserved`, `refused`, `silent`, `without_heading`, `without_class`, `without_tag` or `mixed`."""
+    """Why these readings may not be those of the road: `unobserved`, `refused`, `silent`, `without_heading`, `without_class`, `without_tag`, `mixed`
+    or `limit_changed`."""
     thin: bool | None = None
     """Whether one vehicle can account for nearly all of the readings. The figures are then true of them, but say little of the road."""
     segment: str | None = None

@@ -1,0 +1,89 @@
+package httpapi
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/keyed"
+	"github.com/gridline/gridline/internal/roads/tally"
+)
+
+// motorwayOf has a segment with some limit between each two distances north.
+func motorwayOf(limitMPS float64, metres ...float64) api.NetworkMap {
+	m := api.NetworkMap{Streets: api.Streets{Type: "FeatureCollection"}}
+	for i, to := range metres[1:] {
+		line := [][2]float64{{0.001, 0.0044915 * metres[i] / 500}, {0.001, 0.0044915 * to / 500}}
+		m.Streets.Features = append(m.Streets.Features, api.Street{
+			Type: "Feature", ID: fmt.Sprint("m", metres[i], "to", to), Geometry: api.StreetLine{Type: "LineString", Coordinates: line},
+			Properties: api.StreetProperties{Kind: "motorway", OneWay: true, LimitMPS: limitMPS},
+		})
+	}
+	return m
+}
+
+// storeTraffic stores the nth five minutes from an hour ago, in which all segments of a version have one speed. It returns them as a part of a URL.
+func (r *harness) storeTraffic(n api.Network, nth int, speed reading.Speed) (period string) {
+	r.mu.Lock()
+	c, q, kept := r.view.City, r.view.Queries["roads"], &history.History{Store: &r.files, Cluster: r.view.Cluster.ID}
+	r.mu.Unlock()
+	from := reading.SecondOf(hourAgo)/300*300 + reading.Second(300*nth)
+	for bin := from; bin < from+300; bin += reading.Second(c.HistoryBinS) {
+		var readings keyed.Stager
+		for i := range 1000 * n.Segments {
+			readings.Add(uint32(i%n.Segments), speed, reading.Cohort(1+i/n.Segments%15), keyed.Counted)
+		}
+		binner := history.NewSegmentBinner(c, q, bin, 1, []history.CountedSpan{{
+			VersionSpan: history.VersionSpan{Version: n.Version, Oldest: bin, Newest: bin}, Region: tally.Unmapped(n.Version, n.Segments),
+			Lots: []*tally.Lot{{Source: keyed.Source{Step: bin, Run: readings.Run()}}}, Missing: func() *tally.Conditions { return new(tally.Conditions) },
+		}})
+		binner.MakeAll()
+		file, err := binner.File(history.Everywhere, history.AllSegments)
+		r.must(err)
+		r.must(kept.WriteSegments(r.t.Context(), file))
+	}
+	return fmt.Sprintf("from_ms=%d&to_ms=%d", from.Millis(), (from + 300).Millis())
+}
+
+func TestEachStepOfThePastIsJudgedByTheLimitOfItsTime(t *testing.T) {
+	r := newHarness(t, 1)
+	r.storeTraffic(r.addNetworkOf(motorwayOf(30, 0, 500)), 0, 2500)
+	r.storeTraffic(r.editTown(motorwayOf(20, 0, 500)), 1, 2500)
+	r.editTown(motorwayOf(10, 0, 500))
+	both := fmt.Sprintf("from_ms=%d&to_ms=%d", hourAgo/300_000*300_000, hourAgo/300_000*300_000+600_000)
+	for steps, want := range map[string][]string{"&step_s=300": {"0 above 30 false", "1 above 20 false"}, "": {"1 above 20 true"}} {
+		var past struct{ Answers []api.Answer }
+		r.getJSON("/v1/queries/roads/history?"+both+steps, &past)
+		var got []string
+		for _, a := range past.Answers {
+			got = append(got, fmt.Sprint(a.Above[0].Share, " above ", a.Above[0].SpeedMPS, " ", slices.Contains(a.Doubt, "limit_changed")))
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+	var times []api.TravelTime
+	r.getJSON("/v1/queries/roads/travel-time?segments=m0to500-northbound&step_s=300&"+both, &times)
+	if len(times) != 2 || times[0].FreeFlowS != 16.7 || times[1].FreeFlowS != 25 {
+		t.Errorf("got %+v", times)
+	}
+}
+
+func TestASplitLeavesThePastOfRoutesAndBottlenecksAsItWas(t *testing.T) {
+	r := newHarness(t, 1)
+	period := r.storeTraffic(r.addNetworkOf(motorwayOf(25, 0, 500, 1000)), 0, 500)
+	r.editTown(motorwayOf(25, 0, 500, 750, 1000))
+	var times []api.TravelTime
+	r.getJSON("/v1/queries/roads/travel-time?origin=0.001,0&destination=0.001,0.008983&"+period, &times)
+	if len(times) != 1 || times[0].EstimateS == nil || *times[0].EstimateS != 200 {
+		t.Errorf("got %+v", times)
+	}
+	var list api.Bottlenecks
+	r.getJSON("/v1/queries/roads/bottlenecks?"+period, &list)
+	if len(list.Bottlenecks) != 1 || list.Bottlenecks[0].Head != "m500to1000-northbound" || list.Bottlenecks[0].LengthM != 1000 {
+		t.Errorf("got %+v", list)
+	}
+}
