@@ -35,6 +35,9 @@ type StreetProperties struct {
 	LimitTruckMPS float64 `json:"limit_truck_mps,omitempty" doc:"The limit for trucks, if they have their own."`
 	LimitBusMPS   float64 `json:"limit_bus_mps,omitempty" doc:"The limit for buses, if they have their own."`
 
+	Ramp   bool   `json:"ramp,omitempty" doc:"It is a slip road. Without a posted limit, it is taken to be slow."`
+	Closed string `json:"closed,omitempty" doc:"Where routes may not go, such as: car,truck back 0-120; bus both 80-82. Each entry has some of car, truck and bus; along, back or both; and metres along the line. Readings are matched there all the same."`
+
 	OSMWayIDs []int64 `json:"osm_way_ids,omitempty" doc:"The ways of OpenStreetMap that it is part of, in the order of its line."`
 }
 

@@ -5154,6 +5154,11 @@ components:
     StreetProperties:
       additionalProperties: false
       properties:
+        closed:
+          description: "Where routes may not go, such as: car,truck back 0-120; bus both 80-82. Each entry has some of car, truck and bus; along, back or both; and metres along the line. Readings are matched there all the same."
+          type:
+            - string
+            - "null"
         from:
           description: The name of the street that it meets at or near its start.
           type:
@@ -5210,6 +5215,11 @@ components:
             type: integer
           type:
             - array
+            - "null"
+        ramp:
+          description: It is a slip road. Without a posted limit, it is taken to be slow.
+          type:
+            - boolean
             - "null"
         to:
           description: The name of the street that it meets at or near its end.
@@ -9399,6 +9409,11 @@ paths:
                           properties:
                             additionalProperties: true
                             properties:
+                              closed:
+                                description: "Where routes may not go, such as: car,truck back 0-120; bus both 80-82. Each entry has some of car, truck and bus; along, back or both; and metres along the line. Readings are matched there all the same."
+                                type:
+                                  - string
+                                  - "null"
                               from:
                                 description: The name of the street that it meets at or near its start.
                                 type:
@@ -9469,6 +9484,15 @@ paths:
                                 type:
                                   - array
                                   - "null"
+                              ramp:
+                                anyOf:
+                                  - type:
+                                      - boolean
+                                      - "null"
+                                  - enum:
+                                      - 0
+                                      - 1
+                                    type: number
                               to:
                                 description: The name of the street that it meets at or near its end.
                                 type:

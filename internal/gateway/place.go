@@ -78,6 +78,14 @@ func (p Place) LimitMPS() float64 {
 // LowestLimitMPS is the lowest limit that is usual on the kind of road that a place's labels name, or 0 if they name none.
 func LowestLimitMPS(of labels.Set) float64 { return travel.LowestLimits[of.Get("road")] }
 
+// LowestLimitMPS is like the function, and also knows whether a segment is a ramp.
+func (p Place) LowestLimitMPS() float64 {
+	if p.Map == nil {
+		return LowestLimitMPS(p.Query.Labels)
+	}
+	return p.Query.RoadsOf(p.Map).LowestLimitMPS(p.Segment)
+}
+
 // Labels returns the place's labels, which are its query's. A segment also has kind=street and its kind of road.
 func (p Place) Labels() labels.Set {
 	if p.Map == nil {

@@ -22,7 +22,7 @@ const (
 	MaxPieces    = 8_000_000 // a line has a piece for each vertex after its first, and more where vertices are over 365 m apart
 	MaxLatitude  = 89        // degrees. Nearer to a pole, the scale of longitude changes within a piece.
 	MaxIDBytes   = 200
-	MaxNameBytes = 300
+	MaxNameBytes = streets.MaxNameBytes
 
 	maxSquares = 1 << 27 // around all pieces together
 	maxTiles   = 1 << 19

@@ -19,8 +19,9 @@ import (
 type Map struct {
 	names
 	file     mapFile
-	streetOf []int32    // by segment
-	bounds   []grid.Box // by street
+	streetOf []int32                     // by segment
+	bounds   []grid.Box                  // by street
+	closures map[int32][]streets.Closure // by street
 
 	folded    func() foldedTexts // for searches
 	junctions func() *junctions  // for routes and queues
@@ -42,6 +43,10 @@ func newMap(f mapFile) *Map {
 			box = box.Union(grid.Box{Min: f.point(i), Max: f.point(i)})
 		}
 		m.bounds[street] = box
+	}
+	m.closures = make(map[int32][]streets.Closure, len(f.Closed))
+	for _, c := range f.Closed {
+		m.closures[int32(c.Street)], _ = streets.ParseClosures(c.Text) // It has been checked.
 	}
 	m.folded = sync.OnceValue(func() foldedTexts { return foldedTexts{f.IDs.mapped(search.Fold), f.Words.mapped(search.Fold)} })
 	m.junctions = sync.OnceValue(func() *junctions { return newJunctions(&m.file) })
@@ -92,8 +97,11 @@ func (m *Map) MatcherOf(meter Meter, test func(Segment) bool) (_ *Network, segme
 // Bytes is about the memory that the map takes, once it has been searched and a gateway has spelt out the segments' ids.
 func (m *Map) Bytes() int {
 	const perStreet, perSegment = 64, 32
-	f := &m.file
-	return 2*(2*len(f.IDs.Text)+len(f.Words.Text)+4*len(f.Words.Offsets)) + perStreet*len(f.Kinds) + perSegment*m.Segments() + 24*len(f.X) + 8*len(f.Ways) + len(f.Options.Credit)
+	f, marks := &m.file, 4*len(m.file.Ramps)
+	for _, c := range f.Closed {
+		marks += perStreet + 4*len(c.Text)
+	}
+	return marks + 2*(2*len(f.IDs.Text)+len(f.Words.Text)+4*len(f.Words.Offsets)) + perStreet*len(f.Kinds) + perSegment*m.Segments() + 24*len(f.X) + 8*len(f.Ways) + len(f.Options.Credit)
 }
 
 // Streets returns the streets in order of id, with their numbers as the rule rounds them.
@@ -123,6 +131,10 @@ func (m *Map) street(i int, line []streets.Point) api.Street {
 	s.Properties = api.StreetProperties{
 		Name: f.Words.at(f.Name[i]), From: f.Words.at(f.From[i]), To: f.Words.at(f.To[i]), Kind: streets.Kinds[f.Kinds[i]], OneWay: f.OneWay[i],
 		LimitMPS: f.Limit[i].MPS(), LimitBackMPS: f.LimitBack[i].MPS(), LimitTruckMPS: f.LimitTruck[i].MPS(), LimitBusMPS: f.LimitBus[i].MPS(),
+	}
+	_, s.Properties.Ramp = slices.BinarySearch(f.Ramps, uint32(i))
+	if at, found := slices.BinarySearchFunc(f.Closed, i, func(c closedStreet, i int) int { return int(c.Street) - i }); found {
+		s.Properties.Closed = f.Closed[at].Text
 	}
 	if first, end := f.WayOffsets[i], f.WayOffsets[i+1]; first < end {
 		s.Properties.OSMWayIDs = f.Ways[first:end:end]
@@ -167,6 +179,34 @@ func (m *Map) Bounds(s Segment) grid.Box { return m.bounds[m.streetOf[s]] }
 
 // Kind returns the place of a segment's kind in streets.Kinds.
 func (m *Map) Kind(s Segment) int { return int(m.file.Kinds[m.streetOf[s]]) }
+
+// IsRamp reports whether a segment is of a slip road.
+func (m *Map) IsRamp(s Segment) bool {
+	_, found := slices.BinarySearch(m.file.Ramps, uint32(m.streetOf[s]))
+	return found
+}
+
+// Bars reports whether the vehicles of some classes may not drive a segment between two distances along it.
+// As with limits, trucks and buses have their own rights only if the classes include no others.
+func (m *Map) Bars(s Segment, classes reading.Classes, fromM, toM float64) bool {
+	closures := m.closures[m.streetOf[s]]
+	if closures == nil {
+		return false
+	}
+	vehicles := streets.Cars
+	switch classes {
+	case onlyTrucks:
+		vehicles = streets.Trucks
+	case onlyBuses:
+		vehicles = streets.Buses
+	case onlyTrucks | onlyBuses:
+		vehicles = streets.Trucks | streets.Buses
+	}
+	if m.Backward(s) {
+		fromM, toM = m.LengthM(s)-toM, m.LengthM(s)-fromM
+	}
+	return slices.ContainsFunc(closures, func(c streets.Closure) bool { return c.Bars(vehicles, m.Backward(s), fromM, toM) })
+}
 
 // Limit returns the speed above which vehicles of any of some classes are speeding on a segment, or 0 if that is not known.
 // A query on the network that has no thresholds of its own has this one.

@@ -38,12 +38,22 @@ type mapFile struct {
 	Limit, LimitBack, LimitTruck, LimitBus []reading.Speed
 	Lines, WayOffsets                      []uint32 // where its vertices and ways begin, and then the end
 
+	// By street, for the few that have any. Earlier releases know neither.
+	Ramps  []uint32       `cbor:",omitempty"` // in order
+	Closed []closedStreet `cbor:",omitempty"` // likewise
+
 	// By segment: its number, from 1 and in the direction of traffic, among the segments
 	// that would have the same name; and how many such segments there are.
 	Nth, Alike []uint32
 
 	X, Y []int32
 	Ways []int64
+}
+
+// A closedStreet has a street's property "closed".
+type closedStreet struct {
+	Street uint32
+	Text   string
 }
 
 // The first Words of every file.
@@ -96,8 +106,14 @@ func NewMapWithin(meter Meter, features []api.Street, o Options) (*Map, *Network
 		}
 		return places[text]
 	}
-	for _, s := range sortedByID(features) {
+	for i, s := range sortedByID(features) {
 		p := &s.Properties
+		if p.Ramp {
+			f.Ramps = append(f.Ramps, uint32(i))
+		}
+		if p.Closed != "" {
+			f.Closed = append(f.Closed, closedStreet{uint32(i), p.Closed})
+		}
 		f.Name, f.From, f.To = append(f.Name, word(p.Name)), append(f.From, word(p.From)), append(f.To, word(p.To))
 		f.Kinds, f.OneWay = append(f.Kinds, uint8(slices.Index(streets.Kinds, p.Kind))), append(f.OneWay, p.OneWay)
 		f.Limit, f.LimitBack = append(f.Limit, speedOf(p.LimitMPS)), append(f.LimitBack, speedOf(p.LimitBackMPS))

@@ -181,6 +181,10 @@ func digest(byID []*api.Street, o Options) string {
 			number(int(p.X))
 			number(int(p.Y))
 		}
+		if p := &s.Properties; p.Ramp || p.Closed != "" { // Other streets hash as in earlier releases. No id has a length below 0.
+			number(map[bool]int{false: -1, true: -2}[p.Ramp])
+			text(p.Closed)
+		}
 		hash.Write(b)
 		b = b[:0]
 	}

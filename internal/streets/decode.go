@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
+	"unicode"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -13,18 +16,36 @@ import (
 )
 
 // Decode reads a FeatureCollection a street at a time, so that a bad or huge one is refused at its first fault. It returns the credit.
-// It also takes streets as a GIS saves them: with each id among the properties, a number for true, and a line as a MultiLineString of one part.
+// It also takes streets as a GIS saves them: with each id among the properties, a number for true, a line as a MultiLineString of one part,
+// and the names of properties cut to ten letters, as in a shapefile.
 func Decode(in *jsontext.Decoder, add func(api.Street) error) (credit string, _ error) {
 	err := DecodeObject(in, func(key string) error {
 		switch key {
 		case "credit":
 			return jsonv2.UnmarshalDecode(in, &credit)
+		case "crs":
+			return checkCRS(in)
 		case "features":
 			return decodeFeatures(in, add)
 		}
 		return in.SkipValue() // GeoJSON allows foreign members.
 	})
 	return credit, err
+}
+
+// checkCRS refuses coordinates that look like those of WGS 84, but may be a hundred metres from them. ETRS89 and NAD83 are near enough.
+func checkCRS(in *jsontext.Decoder) error {
+	var crs struct {
+		Properties struct {
+			Name string `json:"name"`
+		} `json:"properties"`
+	}
+	err := jsonv2.UnmarshalDecode(in, &crs)
+	name := crs.Properties.Name
+	if code := name[strings.LastIndexAny(name, ":/")+1:]; err == nil && !slices.Contains([]string{"", "CRS84", "CRS84h", "4326", "4979", "4258", "4269"}, code) {
+		return fmt.Errorf("its crs is %.60q; save it in WGS 84 (EPSG:4326), as longitude and latitude", name)
+	}
+	return err
 }
 
 // DecodeObject reads a JSON object. The function reads each member's value.
@@ -82,6 +103,12 @@ func decodeStreet(in *jsontext.Decoder) (s api.Street, _ error) {
 			api.StreetProperties
 			ID     any `json:"id"`
 			OneWay any `json:"one_way"`
+			Ramp   any `json:"ramp"`
+
+			CutLimitBack  float64 `json:"limit_back"`
+			CutLimitTruck float64 `json:"limit_truc"`
+			CutLimitBus   float64 `json:"limit_bus_"`
+			CutWays       wayList `json:"osm_way_id"`
 		} `json:"properties"`
 	}
 	err := jsonv2.UnmarshalDecode(in, &f)
@@ -113,14 +140,41 @@ func decodeStreet(in *jsontext.Decoder) (s api.Street, _ error) {
 			return s, errors.New("its id is neither text nor a number")
 		}
 	}
-	switch f.Properties.OneWay {
-	case true, 1.0:
-		s.Properties.OneWay = true
-	case false, 0.0, nil:
-	default:
-		return s, errors.New("its one_way is neither true nor false")
+	p, given := &s.Properties, &f.Properties
+	p.Name, p.From, p.To = oneLine(p.Name), oneLine(p.From), oneLine(p.To)
+	p.LimitBackMPS, p.LimitTruckMPS, p.LimitBusMPS = cmp.Or(p.LimitBackMPS, given.CutLimitBack), cmp.Or(p.LimitTruckMPS, given.CutLimitTruck), cmp.Or(p.LimitBusMPS, given.CutLimitBus)
+	if p.OSMWayIDs == nil {
+		p.OSMWayIDs = given.CutWays
 	}
-	return s, nil
+	if p.OneWay, err = truthOf("one_way", given.OneWay); err == nil {
+		p.Ramp, err = truthOf("ramp", given.Ramp)
+	}
+	return s, err
+}
+
+func truthOf(name string, value any) (bool, error) {
+	switch value {
+	case true, 1.0:
+		return true, nil
+	case false, 0.0, nil:
+		return false, nil
+	}
+	return false, fmt.Errorf("its %s is neither true nor false", name)
+}
+
+// A wayList is the ids of some ways. A shapefile has no lists, so they may be a text such as "(2:71,72)" or "[71, 72]".
+type wayList []int64
+
+// UnmarshalJSONFrom implements jsonv2.UnmarshalerFrom.
+func (l *wayList) UnmarshalJSONFrom(in *jsontext.Decoder) error {
+	value, err := in.ReadValue()
+	text := string(value)
+	for id := range strings.FieldsFuncSeq(text[strings.IndexByte(text, ':')+1:], func(r rune) bool { return r != '-' && !unicode.IsDigit(r) }) {
+		if way, err := strconv.ParseInt(id, 10, 64); err == nil {
+			*l = append(*l, way)
+		}
+	}
+	return err
 }
 
 func isName(token string) bool {

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -25,6 +26,19 @@ import (
 
 // Kinds lists the kinds of street, from main roads down.
 var Kinds = []string{"motorway", "trunk", "primary", "secondary", "tertiary", "minor"}
+
+// MaxNameBytes bounds a street's name in a network.
+const MaxNameBytes = 300
+
+// oneLine turns a name's tabs and line breaks into spaces.
+func oneLine(name string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) && unicode.IsSpace(r) {
+			return ' '
+		}
+		return r
+	}, name)
+}
 
 // FileOf is where the streets of a city file are kept.
 func FileOf(cityFile string) string {
@@ -115,6 +129,9 @@ func Check(streets []api.Street) error {
 			return fmt.Errorf("features[%d] has the kind %q, which is none of %s", i, s.Properties.Kind, strings.Join(Kinds, ", "))
 		case s.ID == "" || ids[s.ID]:
 			return fmt.Errorf("features[%d] has no id of its own", i)
+		}
+		if _, err := ParseClosures(s.Properties.Closed); err != nil {
+			return fmt.Errorf("features[%d] %w", i, err)
 		}
 		ids[s.ID] = true
 	}

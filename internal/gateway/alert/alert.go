@@ -128,6 +128,7 @@ type State struct {
 	MayHide    bool  `json:"may_hide,omitempty"`   // some of the missing windows had no complete answer, or they ended a hold time
 
 	LimitMPS  float64 `json:"limit_mps,omitempty"`  // the query's, at the newest breach
+	LowestMPS float64 `json:"lowest_mps,omitempty"` // what stood in for that, if it was not known
 	NoVerdict bool    `json:"no_verdict,omitempty"` // the answer is in doubt, or the rule cannot be applied to the query, except perhaps to its standstill
 
 	Run   Run    `json:"run,omitzero"`
@@ -210,6 +211,9 @@ func (r *Rule) Step(s State, a *api.Answer, mixed bool) State {
 		}
 		s.Value, s.Standstill = value, below && a.ReadingsStand()
 		s.CutoffMS, s.Final, s.LimitMPS = a.CutoffMS, a.Final, r.limitMPS
+		if r.assumesLimit() {
+			s.LowestMPS = r.lowestMPS
+		}
 	case outcome == Clear || outcome.lacksReadings() || !s.Speed.Firing:
 		s.Run, s.Speed = r.runAfter(&s, outcome, a.EndMS), Episode{}
 	}

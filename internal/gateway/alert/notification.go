@@ -155,7 +155,7 @@ func (r *Rule) describe(n *Notification, e *Event) {
 		n.Annotations["cutoff_ms"], n.Annotations["final"] = fmt.Sprint(s.CutoffMS), fmt.Sprint(s.Final)
 	}
 	own := *r
-	own.limitMPS, own.lowestMPS = s.LimitMPS, gateway.LowestLimitMPS(e.Labels)
+	own.limitMPS, own.lowestMPS = s.LimitMPS, cmp.Or(s.LowestMPS, gateway.LowestLimitMPS(e.Labels))
 	own.annotate(n.Annotations, place, s.Value)
 	if s.Standstill {
 		n.Annotations["summary"] = place + " is at a standstill: all or nearly all of its vehicles stand still"

@@ -82,7 +82,7 @@ func (r *Rule) judge(s State, p gateway.Place, a *api.Answer, flow answer.Flow) 
 	own := *r
 	own.meanByTime = q.MeanByTime(a, flow)
 	if r.BelowShareOfUsual == nil {
-		own.limitMPS, own.lowestMPS = p.LimitMPS(), gateway.LowestLimitMPS(p.Labels())
+		own.limitMPS, own.lowestMPS = p.LimitMPS(), p.LowestLimitMPS()
 	} else if r.limitMPS == 0 && s.Speed.Firing { // In an hour that has no usual speed, a jam goes by the last that it had.
 		own.limitMPS = s.LimitMPS
 	}

@@ -35,6 +35,7 @@ func (givenMap) Schema(r huma.Registry) *huma.Schema {
 	properties.Properties["id"] = id
 	properties.Properties["kind"].Nullable = false
 	properties.Properties["one_way"] = &huma.Schema{AnyOf: []*huma.Schema{{Type: huma.TypeBoolean, Nullable: true}, {Type: huma.TypeNumber, Enum: []any{0, 1}}}}
+	properties.Properties["ramp"] = properties.Properties["one_way"]
 	properties.Properties["osm_way_ids"].Items.Nullable = true
 	position := list(2, &huma.Schema{Type: huma.TypeNumber, Nullable: true})
 	position.Description = "Longitude and latitude. A height after them is ignored, and it alone may be null."

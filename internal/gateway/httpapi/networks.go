@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"net/http"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/mistake"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -111,6 +113,9 @@ func (h *networkHandlers) put(ctx context.Context, in *mapRequest) (*putReply[ap
 	if err := checkInCity(cornersOf(body.Streets.Features), "body.streets", c.Grid.Box); err != nil {
 		return nil, err
 	}
+	if err := h.adapt(ctx, body.Streets.Features, present); err != nil {
+		return nil, err
+	}
 	var m *roads.Map
 	var matcher *roads.Network
 	principal.RunExpensive(func() { m, matcher, err = roads.NewMapWithin(meter.take, body.Streets.Features, optionsOf(&body)) })
@@ -142,6 +147,24 @@ func (h *networkHandlers) put(ctx context.Context, in *mapRequest) (*putReply[ap
 		shown.Lost = h.lostBy(in.ID, m)
 	}
 	return &putReply[api.Network]{putStatus(reply.NetworkIsNew), shown}, nil
+}
+
+// adapt gives unchanged streets the ids that they have in a network, and refuses what some node might not understand.
+func (h *networkHandlers) adapt(ctx context.Context, features []api.Street, present view.Network) error {
+	isOld, err := inspect(h.backend, func(node.Now) bool { return h.backend.View().Cluster.Version < version.Second })
+	if i := slices.IndexFunc(features, func(s api.Street) bool { return s.Properties.Ramp || s.Properties.Closed != "" }); isOld && i >= 0 {
+		return refuse(http.StatusConflict, "body.streets", "features[%d] has the property ramp or closed, which needs cluster version %d; finish the upgrade, or leave them out", i, version.Second)
+	}
+	if err != nil || len(present.Versions) == 0 || !roads.HasMadeIDs(features) {
+		return err
+	}
+	m, err := h.history.mapOf(ctx, present.Newest().Version)
+	if errors.Is(err, fs.ErrNotExist) { // This put may be meant to mend that.
+		return nil
+	} else if err == nil {
+		access.PrincipalOf(ctx).RunExpensive(func() { m.KeepIDs(features) })
+	}
+	return err
 }
 
 // lostBy returns the rules on a network that name segments which a map lacks, or nil if there are none.
@@ -209,7 +232,7 @@ func readMap(meter *workMeter, in *mapRequest) (body api.NetworkMap, leftHand *b
 	decoder := jsontext.NewDecoder(text)
 	vertices := 0
 	add := func(s api.Street) error {
-		more := checkedStreetBytes + checkedVertexBytes*len(s.Geometry.Coordinates) + len(s.ID) + len(s.Properties.Name) + len(s.Properties.From) + len(s.Properties.To) + 8*len(s.Properties.OSMWayIDs)
+		more := checkedStreetBytes + checkedVertexBytes*len(s.Geometry.Coordinates) + len(s.ID) + len(s.Properties.Name) + len(s.Properties.From) + len(s.Properties.To) + 4*len(s.Properties.Closed) + 8*len(s.Properties.OSMWayIDs)
 		body.Streets.Features = append(body.Streets.Features, s)
 		text.N, vertices = maxStreetBytes, vertices+len(s.Geometry.Coordinates)-1
 		if len(body.Streets.Features) > roads.MaxStreets || vertices > roads.MaxPieces || decoder.InputOffset() > maxMapBytes {

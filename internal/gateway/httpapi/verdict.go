@@ -70,7 +70,7 @@ func judgeReadings(e *gateway.Event, a *api.Answer) verdict {
 	v := verdict{traffic: api.TrafficMoving, shown: true, meanMPS: q.MeanByTime(a, e.Answer.Flow)}
 	limit := e.Place().LimitMPS()
 	if limit < 0.01 { // which is saved as 0
-		limit = gateway.LowestLimitMPS(e.Place().Labels())
+		limit = e.Place().LowestLimitMPS()
 		v.assumedLimit = limit
 	}
 	if a.Standstill() {

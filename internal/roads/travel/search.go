@@ -96,7 +96,7 @@ func (r *routeSearch) account() error {
 	return r.meter.Take(more)
 }
 
-// follow goes along a segment as far as its first junction from some distance on.
+// follow goes along a segment as far as its first junction from some distance on, or until it is closed to the vehicles.
 func (r *routeSearch) follow(p roads.Position, junctionFromM, seconds float64, before int32) {
 	mps, endM := r.FreeFlowMPS(p.Segment), math.Inf(1)
 	until := func(metres float64) step {
@@ -104,7 +104,7 @@ func (r *routeSearch) follow(p roads.Position, junctionFromM, seconds float64, b
 	}
 	for junction, metres := range r.JunctionsFrom(roads.Position{Segment: p.Segment, Metres: junctionFromM}) {
 		s := until(metres)
-		if least, known := r.reached[junction]; !known || s.seconds < least {
+		if least, known := r.reached[junction]; (!known || s.seconds < least) && !r.Bars(p.Segment, r.Classes, p.Metres, metres) {
 			s.junction, r.reached[junction] = junction, s.seconds
 			heap.Push(&r.open, s)
 		}
@@ -113,6 +113,9 @@ func (r *routeSearch) follow(p roads.Position, junctionFromM, seconds float64, b
 	}
 	first := sort.Search(len(r.goals), func(i int) bool { return comparePositions(r.goals[i].Position, p) >= 0 })
 	for i := first; i < len(r.goals) && r.goals[i].Segment == p.Segment && r.goals[i].Metres <= endM; i++ {
+		if r.goals[i].Metres > p.Metres && r.Bars(p.Segment, r.Classes, p.Metres, r.goals[i].Metres) {
+			break
+		}
 		s := until(r.goals[i].Metres)
 		s.seconds, s.goal = s.seconds+r.goals[i].penaltyS, int32(i)
 		heap.Push(&r.open, s)

@@ -40,12 +40,21 @@ func (r Roads) FreeFlowMPS(s roads.Segment) float64 {
 	if limit := r.Limit(s, r.Classes); limit > 0 {
 		return limit.MPS()
 	}
-	return LowestLimits[streets.Kinds[r.Kind(s)]]
+	return r.LowestLimitMPS(s)
+}
+
+// LowestLimitMPS is that of a segment's kind of road. A ramp may bend as sharply as a town's street.
+func (r Roads) LowestLimitMPS(s roads.Segment) float64 {
+	lowest := LowestLimits[streets.Kinds[r.Kind(s)]]
+	if r.IsRamp(s) {
+		return min(lowest, LowestLimits["primary"])
+	}
+	return lowest
 }
 
 // isFreeway reports whether a segment is of a road that has no signals, where traffic that crawls is never waiting its turn.
 func (r Roads) isFreeway(s roads.Segment) bool {
-	const trunk, leastMPS = 1, 22 // 80 km/h, which leaves out most ramps
+	const trunk, leastMPS = 1, 22 // 80 km/h, which a ramp has only if it is posted
 	return r.Kind(s) <= trunk && r.FreeFlowMPS(s) >= leastMPS
 }
 

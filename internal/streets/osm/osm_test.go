@@ -3,6 +3,7 @@ package osm
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -12,7 +13,9 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/roads"
 	"github.com/gridline/gridline/internal/streets"
 )
 
@@ -220,4 +223,84 @@ func FuzzRead(f *testing.F) {
 			t.Error("no streets, and no error")
 		}
 	})
+}
+
+func TestAStreetSaysWhoMayNotDriveItAndKeepsItsID(t *testing.T) {
+	plain, _ := Read(t.Context(), extract("highway=primary: 0/0 0/1 0/2"), nil)
+	for tags, want := range map[string]string{
+		"oneway=yes,oneway:bus=no":             "car,truck back 100.0-200.0",
+		"oneway=-1,busway:left=opposite_lane":  "car,truck along 100.0-200.0",
+		"motor_vehicle=no,bus=designated":      "car,truck both 100.0-200.0",
+		"hgv=no,motor_vehicle:backward=permit": "truck both 100.0-200.0; car,bus back 100.0-200.0",
+		"access=permissive":                    "",
+	} {
+		found, err := Read(t.Context(), extract("highway=primary: 0/0 0/1", "highway=primary,"+tags+": 0/1 0/2"), nil)
+		if err != nil || len(found.Features) != 1 || found.Features[0].ID != plain.Features[0].ID || found.Features[0].Properties.Closed != want {
+			t.Errorf("%s: got %+v, %v", tags, found.Features, err)
+		}
+	}
+}
+
+func TestABarrierClosesItsRoad(t *testing.T) {
+	for tags, want := range map[string]string{
+		`<tag k="barrier" v="bollard"/>`:                           "car,truck,bus both 99.0-101.0",
+		`<tag k="barrier" v="bollard"/><tag k="psv" v="yes"/>`:     "car,truck both 99.0-101.0",
+		`<tag k="barrier" v="gate"/>`:                              "",
+		`<tag k="barrier" v="gate"/><tag k="access" v="private"/>`: "car,truck,bus both 99.0-101.0",
+	} {
+		text, _ := io.ReadAll(extract("highway=primary: 0/0 0/1 0/2"))
+		found, err := Read(t.Context(), strings.NewReader(strings.Replace(string(text), `/><node id="21"`, ">"+tags+`</node><node id="21"`, 1)), nil)
+		if err != nil || found.Features[0].Properties.Closed != want {
+			t.Errorf("%s: got %+v, %v", tags, found.Features, err)
+		}
+	}
+}
+
+func TestALinkIsARampAndANameIsOneLine(t *testing.T) {
+	text, _ := io.ReadAll(extract("highway=motorway_link,name=Mill_Lane: 0/0 0/1"))
+	found, err := Read(t.Context(), strings.NewReader(strings.Replace(string(text), "Mill_", "Mill&#9;", 1)), nil)
+	if err != nil || !found.Features[0].Properties.Ramp || found.Features[0].Properties.Name != "Mill Lane" {
+		t.Errorf("got %+v, %v", found.Features, err)
+	}
+}
+
+// idsAfter returns the ids of the streets of one extract, and those of a second once it has replaced the first.
+func idsAfter(t *testing.T, before, after io.ReadSeeker) (old, kept []string) {
+	first, _ := Read(t.Context(), before, nil)
+	second, _ := Read(t.Context(), after, nil)
+	m, _, err := roads.NewMap(first.Features, roads.Options{AccuracyM: 8})
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.KeepIDs(second.Features)
+	for _, s := range first.Features {
+		old = append(old, s.ID)
+	}
+	for _, s := range second.Features {
+		kept = append(kept, s.ID)
+	}
+	return slices.Sorted(slices.Values(old)), slices.Sorted(slices.Values(kept))
+}
+
+func TestAReversedWayKeepsItsIDs(t *testing.T) {
+	if old, kept := idsAfter(t, extract("highway=primary: 0/0 6/1 12/0"), extract("highway=primary: 12/0 6/1 0/0")); !slices.Equal(old, kept) {
+		t.Errorf("%q have become %q", old, kept)
+	}
+}
+
+func TestAReversedWayIsCutAtTheSameJunctions(t *testing.T) {
+	known.Bug(t, "reversed-way-is-cut-elsewhere")
+	sides := []string{"highway=road: 1.2/0 1.2/1", "highway=road: 1.8/0 1.8/1"}
+	if old, kept := idsAfter(t, extract(append(sides, "highway=primary: 0/0 1.2/0 1.8/0 3/0")...), extract(append(sides, "highway=primary: 3/0 1.8/0 1.2/0 0/0")...)); !slices.Equal(old, kept) {
+		t.Errorf("%q have become %q", old, kept)
+	}
+}
+
+func TestAStreetForAccessOnlyIsMarked(t *testing.T) {
+	known.Bug(t, "through-route-on-a-street-for-access-only")
+	open, _ := Read(t.Context(), extract("highway=residential: 0/0 0/1"), nil)
+	local, _ := Read(t.Context(), extract("highway=residential,motor_vehicle=destination: 0/0 0/1"), nil)
+	if reflect.DeepEqual(open.Features, local.Features) {
+		t.Error("nothing tells a route not to pass through")
+	}
 }

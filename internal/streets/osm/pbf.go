@@ -184,18 +184,50 @@ func (b *block) decompress(blob []byte) (data []byte, err error) {
 
 // decodeNodes takes a Node or a DenseNodes. They have the same fields, and one value is a list of one difference.
 func (b *block) decodeNodes(message []byte) {
-	var ids, lats, lons []uint64
+	var ids, lats, lons, keys, values, pairs []uint64
 	for field := range b.fields(message) {
 		switch field.number {
 		case 1:
 			ids = b.appendValues(ids, field)
+		case 2:
+			keys = b.appendValues(keys, field)
+		case 3:
+			values = b.appendValues(values, field)
+		case 10:
+			pairs = b.appendValues(pairs, field)
 		case 8:
 			lats = b.appendValues(lats, field)
 		case 9:
 			lons = b.appendValues(lons, field)
 		}
 	}
+	first := len(b.nodes)
 	b.nodes = b.appendNodes(b.nodes, ids, lats, lons)
+	for i := first; i < len(b.nodes); i++ {
+		// A DenseNodes has all its nodes' keys and values in turn, with a 0 after each node's.
+		for ; len(pairs) >= 2 && pairs[0] != 0; pairs = pairs[2:] {
+			keys, values = append(keys, pairs[0]), append(values, pairs[1])
+		}
+		b.nodes[i].barred = barredBy(b.tagsWith("barrier", keys, values))
+		keys, values, pairs = keys[:0], values[:0], pairs[min(1, len(pairs)):]
+	}
+}
+
+// tagsWith returns the tags that some places in the block's strings stand for, or nil unless they have a key.
+func (b *block) tagsWith(wanted string, keys, values []uint64) tags {
+	isUnknown := func(i uint64) bool { return i >= uint64(len(b.strings)) }
+	if len(keys) != len(values) || slices.ContainsFunc(keys, isUnknown) || slices.ContainsFunc(values, isUnknown) {
+		b.err = errMalformed
+		return nil
+	}
+	if !slices.ContainsFunc(keys, func(key uint64) bool { return string(b.strings[key]) == wanted }) {
+		return nil
+	}
+	all := tags{}
+	for i, key := range keys {
+		all[string(b.strings[key])] = string(b.strings[values[i]])
+	}
+	return all
 }
 
 func (b *block) decodeWay(message []byte) {
@@ -213,21 +245,13 @@ func (b *block) decodeWay(message []byte) {
 			lists[field.number] = b.appendValues(lists[field.number], field)
 		}
 	}
-	keys, values := lists[2], lists[3]
-	if len(keys) != len(values) || slices.ContainsFunc(slices.Concat(keys, values), func(i uint64) bool { return i >= uint64(len(b.strings)) }) {
-		b.err = errMalformed
-		return
-	}
-	w.isRoad = w.isRoad && slices.ContainsFunc(keys, func(key uint64) bool { return string(b.strings[key]) == "highway" })
+	all := b.tagsWith("highway", lists[2], lists[3])
+	w.isRoad = w.isRoad && all != nil
 	if w.isRoad {
-		all := tags{}
-		for i, key := range keys {
-			all[string(b.strings[key])] = string(b.strings[values[i]])
-		}
 		w.road, w.isRoad = roadOf(all)
-		if w.isRoad {
-			w.nodes = b.appendNodes(nil, lists[8], lists[9], lists[10])
-		}
+	}
+	if w.isRoad {
+		w.use, w.nodes = useOf(all), b.appendNodes(nil, lists[8], lists[9], lists[10])
 	}
 	b.ways = append(b.ways, w)
 }

@@ -29,6 +29,7 @@ type node struct {
 	id     int64
 	at     grid.Point
 	placed bool // a way's nodes have their positions only in some files
+	barred streets.Vehicles
 }
 
 // A way is an OpenStreetMap way, which may be a road.
@@ -36,6 +37,7 @@ type way struct {
 	id     int64
 	nodes  []node
 	road   road
+	use    use
 	isRoad bool // false too if it has been deleted
 }
 
@@ -84,6 +86,13 @@ func Read(ctx context.Context, file io.ReadSeeker, box *grid.Box) (e Extract, _ 
 		return e, err
 	}
 
+	barriers := map[streets.Point]streets.Vehicles{}
+	for _, n := range nodes {
+		if n.barred != 0 {
+			lon, lat := n.at.Degrees()
+			barriers[streets.Point{lon, lat}] |= n.barred
+		}
+	}
 	var pieces []edge
 	all, missing := 0, 0
 	for _, id := range order {
@@ -103,7 +112,7 @@ func Read(ctx context.Context, file io.ReadSeeker, box *grid.Box) (e Extract, _ 
 		}
 		pieces = append(pieces, w.pieces(box)...)
 	}
-	switch found := stretches(pieces); {
+	switch found := stretches(pieces, barriers); {
 	case 2*missing > all:
 		return e, fmt.Errorf("it lacks %d of the %d nodes of its roads; make the extract again with complete ways", missing, all)
 	case len(found) > 0:
@@ -126,7 +135,7 @@ func (w way) pieces(box *grid.Box) (pieces []edge) {
 		}
 		if !inside || i == len(w.nodes)-1 {
 			if len(line) > 1 {
-				pieces = append(pieces, edge{w.road, line, w.id})
+				pieces = append(pieces, edge{w.road, w.use, line, w.id})
 			}
 			line = nil
 		}

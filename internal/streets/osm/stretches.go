@@ -24,21 +24,27 @@ const (
 // An edge is a piece of road.
 type edge struct {
 	road road
+	use  use
 	line streets.Line
 	way  int64
 }
 
-func (e edge) reversed() edge { return edge{e.road.reversed(), e.line.Reversed(), e.way} }
+func (e edge) reversed() edge {
+	return edge{e.road.reversed(), e.use.reversed(), e.line.Reversed(), e.way}
+}
 
 // A network is edges that meet only at their ends.
 type network struct {
 	edges []edge
 	at    map[streets.Point][]int // the edges that start or end there
 	used  []bool
+
+	barriers map[streets.Point]streets.Vehicles
 }
 
-func stretches(ways []edge) (found []api.Street) {
+func stretches(ways []edge, barriers map[streets.Point]streets.Vehicles) (found []api.Street) {
 	n := newNetwork(ways)
+	n.barriers = barriers
 	ids := map[string]bool{}
 	for i, e := range n.edges {
 		if n.used[i] {
@@ -50,10 +56,11 @@ func stretches(ways []edge) (found []api.Street) {
 			whole = reversed(whole)
 		}
 		for _, part := range byLimit(whole) {
-			for line, ways := range n.cut(part.edges) {
+			for line, traits := range n.cut(part.edges) {
 				// A road that is mapped twice is kept once.
 				if s := n.street(part.road, line); line[0] != line.End() && !ids[s.ID] {
-					ids[s.ID], s.Properties.OSMWayIDs = true, ways
+					ids[s.ID], s.Properties.OSMWayIDs = true, traits.ways
+					s.Properties.Ramp, s.Properties.Closed = traits.ramp, streets.FormatClosures(traits.closures)
 					found = append(found, s)
 				}
 			}
@@ -77,7 +84,7 @@ func newNetwork(ways []edge) *network {
 				for _, end := range []streets.Point{w.line[start], w.line[i]} {
 					n.at[end] = append(n.at[end], len(n.edges))
 				}
-				n.edges = append(n.edges, edge{w.road, w.line[start : i+1], w.way})
+				n.edges = append(n.edges, edge{w.road, w.use, w.line[start : i+1], w.way})
 				start = i
 			}
 		}
@@ -156,9 +163,9 @@ func byLimit(edges []edge) (parts []part) {
 }
 
 // cut divides a part of a road at junctions, and between them where they are far apart. Every junction stays a vertex.
-// It yields each line with the ids of its ways.
-func (n *network) cut(edges []edge) iter.Seq2[streets.Line, []int64] {
-	return func(yield func(streets.Line, []int64) bool) {
+// It yields each line with its traits.
+func (n *network) cut(edges []edge) iter.Seq2[streets.Line, traits] {
+	return func(yield func(streets.Line, traits) bool) {
 		left, first := lengthOf(edges), 0
 		line := streets.Line{edges[0].line[0]}
 		block := slices.Clone(line) // since the last junction
@@ -174,9 +181,11 @@ func (n *network) cut(edges []edge) iter.Seq2[streets.Line, []int64] {
 			if !last && (line.Length() < shortest || left < shortest) {
 				continue
 			}
-			parts := divide(line)
+			parts, closures, startM := divide(line), n.closuresOf(edges[first:i+1], line), 0.0
 			for j, part := range parts {
-				if !yield(part, waysOf(edges[first:i+1], j, len(parts))) {
+				t := traitsOf(edges[first:i+1], j, len(parts))
+				t.closures, startM = closuresWithin(closures, startM, startM+part.Length()), startM+part.Length()
+				if !yield(part, t) {
 					return
 				}
 			}
@@ -192,17 +201,29 @@ func lengthOf(edges []edge) (metres float64) {
 	return metres
 }
 
-// waysOf returns the ways of one of some equal parts of a run of edges, in order.
-func waysOf(edges []edge, part, parts int) (ways []int64) {
-	each, start := lengthOf(edges)/float64(parts), 0.0
+// traits are what a stretch has from its ways, besides its road.
+type traits struct {
+	ways     []int64 // in order
+	ramp     bool    // for most of its length
+	closures []streets.Closure
+}
+
+// traitsOf returns the ways of one of some equal parts of a run of edges, and whether it is a ramp.
+func traitsOf(edges []edge, part, parts int) (t traits) {
+	each, start, rampM := lengthOf(edges)/float64(parts), 0.0, 0.0
 	for _, e := range edges {
 		end := start + e.line.Length()
-		if start < each*float64(part+1) && end > each*float64(part) && !slices.Contains(ways, e.way) {
-			ways = append(ways, e.way)
+		shared := min(end, each*float64(part+1)) - max(start, each*float64(part))
+		if shared > 0 && !slices.Contains(t.ways, e.way) {
+			t.ways = append(t.ways, e.way)
+		}
+		if shared > 0 && e.use.ramp {
+			rampM += shared
 		}
 		start = end
 	}
-	return ways
+	t.ramp = rampM > each/2
+	return t
 }
 
 // divide cuts a long line into equal parts. A ring is cut too, since it has no direction.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/streets"
@@ -46,7 +47,7 @@ func among(value string, values ...string) bool { return slices.Contains(values,
 
 // roadOf reports false for what is not a public road: paths, driveways, car parks, and roads that are closed to cars and buses.
 func roadOf(t tags) (road, bool) {
-	r := road{name: cmp.Or(t["name"], numberedRoad(t["ref"])), kind: strings.TrimSuffix(t["highway"], "_link")}
+	r := road{name: nameOf(t), kind: strings.TrimSuffix(t["highway"], "_link")}
 	if among(t["highway"], "unclassified", "residential", "living_street", "busway", "road") {
 		r.kind = "minor"
 	}
@@ -55,10 +56,7 @@ func roadOf(t tags) (road, bool) {
 	if !slices.Contains(streets.Kinds, r.kind) || t["area"] == "yes" || closed && !buses {
 		return road{}, false
 	}
-	forAll := t.first("oneway:motor_vehicle", "oneway:vehicle", "oneway")
-	if forAll == "" && (t["highway"] == "motorway" || among(t["junction"], "roundabout", "circular")) {
-		forAll = "yes"
-	}
+	forAll := t.oneWayForAll()
 	for _, oneWay := range []string{cmp.Or(t["oneway:motorcar"], forAll), cmp.Or(t.first("oneway:bus", "oneway:psv"), forAll)} {
 		r.along = r.along || !among(oneWay, "-1", "reverse")
 		r.back = r.back || !among(oneWay, "yes", "true", "1")
@@ -76,10 +74,25 @@ func roadOf(t tags) (road, bool) {
 	return r, true
 }
 
+// oneWayForAll is the value of oneway for the motor vehicles that have none of their own.
+func (t tags) oneWayForAll() string {
+	value := t.first("oneway:motor_vehicle", "oneway:vehicle", "oneway")
+	if value == "" && (t["highway"] == "motorway" || among(t["junction"], "roundabout", "circular")) {
+		return "yes"
+	}
+	return value
+}
+
 // hasContraflowLane reports the other ways in which mappers say that buses go against a one-way street.
 func (t tags) hasContraflowLane() bool {
 	return among("opposite_lane", t["busway"], t["busway:left"], t["busway:right"]) || among(t.first("bus", "psv"), "opposite", "opposite_lane") ||
 		!among(t.first("lanes:bus:backward", "lanes:psv:backward"), "", "0") && !among(t["oneway"], "-1", "reverse")
+}
+
+// nameOf returns a name that a network accepts.
+func nameOf(t tags) string {
+	name := strings.Join(strings.FieldsFunc(cmp.Or(t["name"], numberedRoad(t["ref"])), unicode.IsControl), " ")
+	return strings.ToValidUTF8(name[:min(len(name), streets.MaxNameBytes)], "")
 }
 
 // numberedRoad names a road by its numbers: "7;15" is "Road 7/15", and "A1" is as it is.

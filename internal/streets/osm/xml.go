@@ -21,7 +21,8 @@ func scanXML(ctx context.Context, file io.Reader, v visitor) error {
 		return text, nil
 	}
 	var w way
-	var open tags // of the way that is being read, if any
+	var n node
+	var open tags // of the way or node that is being read, if any
 	for began := false; ctx.Err() == nil; {
 		token, err := d.Token()
 		if !began && err != nil {
@@ -43,7 +44,7 @@ func scanXML(ctx context.Context, file io.Reader, v visitor) error {
 				_ = d.DecodeElement(&remark, &e)
 				return unusable("the server that made it did not finish, and says: " + strconv.Quote(remark))
 			case name == "node" && v.node != nil:
-				v.node(nodeOf(e, "id"))
+				n, open = nodeOf(e, "id"), tags{}
 			case name == "way" && v.way != nil:
 				w, open = way{id: nodeOf(e, "id").id, isRoad: attribute(e, "action") != "delete" && attribute(e, "visible") != "false"}, tags{}
 			case name == "nd" && open != nil:
@@ -53,12 +54,18 @@ func scanXML(ctx context.Context, file io.Reader, v visitor) error {
 			}
 			began = true
 		case xml.EndElement:
-			if e.Name.Local == "way" && open != nil {
+			if e.Name.Local == "way" && open != nil && v.way != nil {
 				if w.isRoad {
 					w.road, w.isRoad = roadOf(open)
 				}
+				if w.isRoad {
+					w.use = useOf(open)
+				}
 				v.way(w)
 				open = nil
+			} else if e.Name.Local == "node" && open != nil && v.node != nil {
+				n.barred, open = barredBy(open), nil
+				v.node(n)
 			}
 		}
 	}
