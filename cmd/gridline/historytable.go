@@ -46,7 +46,7 @@ type tablePlace struct {
 // placeOf leaves a deleted query without a shape.
 func (t *historyTable) placeOf(q *api.Registered) (p tablePlace) {
 	if q.Segment != "" {
-		p.isListed, p.limitMPS, p.ways = q.Name != "", q.LimitMPS, strings.Trim(fmt.Sprint(q.OSMWayIDs), "[]")
+		p.isListed, p.limitMPS, p.ways = q.Name != "" || q.LimitMPS > 0, q.LimitMPS, strings.Trim(fmt.Sprint(q.OSMWayIDs), "[]")
 	}
 	if !t.Geometry {
 		return p

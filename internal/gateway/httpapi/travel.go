@@ -165,8 +165,11 @@ func (h *travelHandlers) past(ctx context.Context, in *RouteChoice, r *historyRe
 	var lost error
 	if len(in.Segments) > 0 {
 		named, err = h.history.placesOf(ctx, r, queries)
-	} else if route, lost = h.routeOn(ctx, in, n.Query, newest); !isNotFound(lost) {
-		err = lost
+	} else {
+		route, err = h.routeOn(ctx, in, n.Query, newest)
+		if isNotFound(err) { // An earlier map may have it.
+			lost, err = err, nil
+		}
 	}
 	if err != nil {
 		return nil, nil, err

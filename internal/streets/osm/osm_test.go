@@ -13,6 +13,8 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/roads"
@@ -302,5 +304,21 @@ func TestAStreetForAccessOnlyIsMarked(t *testing.T) {
 	local, _ := Read(t.Context(), extract("highway=residential,motor_vehicle=destination: 0/0 0/1"), nil)
 	if reflect.DeepEqual(open.Features, local.Features) {
 		t.Error("nothing tells a route not to pass through")
+	}
+}
+
+func TestTheBarriersOfDenseNodesAreRead(t *testing.T) {
+	packed := func(message []byte, number protowire.Number, values ...byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(message, number, protowire.BytesType), values)
+	}
+	b := block{strings: bytes.Split([]byte(",barrier,bollard,bus,yes"), []byte(","))}
+	b.decodeNodes(packed(packed(nil, 1, 2, 2, 2, 2), 10, 0, 3, 4, 1, 2, 0, 3, 4, 0, 1, 2, 0))
+	b.decodeNodes(packed(packed(packed(nil, 1, 10), 2, 1), 3, 2))
+	var got []streets.Vehicles
+	for _, n := range b.nodes {
+		got = append(got, n.barred)
+	}
+	if all := streets.Cars | streets.Trucks | streets.Buses; b.err != nil || !slices.Equal(got, []streets.Vehicles{0, all &^ streets.Buses, 0, all, all}) {
+		t.Errorf("got %v, %v", got, b.err)
 	}
 }
