@@ -18,7 +18,7 @@ func TestThePageNamesThePlacesAtWhichARuleWithASelectorFires(t *testing.T) {
 	v.sees("#alert-list", `No data\s+Mean by time below 60% of the limit, at any place with road=primary`)
 	v.cluster.Command("query change place --name <b>Ring --limit 100 --label road=primary").MustSucceed(t)
 	v.driveAtTheLimit()
-	v.sees("#alert-list", "Triggered at 1 of 1")
+	v.sees("#alert-list", `Triggered at 1 of 1 since \d`)
 	v.run(`import("./page/state.js").then(({choose}) => choose())`)
 	v.sees("#alert-list .place", "^<b>Ring$")
 	v.cluster.Command("query change place --name Ringway").MustSucceed(t)
@@ -75,4 +75,16 @@ func TestAnAlertFromThePageCallsItsWebhookAndItsFormMisleadsNobody(t *testing.T)
 	check(t, v.cluster.Gateways.DeleteQuery(t.Context(), "place"))
 	v.click("#alert-dialog .primary")
 	v.sees("#alert-dialog .problem", "^“place” has been removed meanwhile")
+}
+
+func TestThePageSaysThatABottlenecksAlertHasNoData(t *testing.T) {
+	t.Parallel()
+	v := startPlaceTest(t, harness.City(3), "UTC")
+	for matches, want := range map[string]string{"normal: 0": "^warn No data; last triggered at 1$", "normal: 9": "^bad Triggered at 1; no data at 230$"} {
+		v.run(`import("./page/alerts.js").then(({describeState}) => {
+			const {tone, text} = describeState({id: "a", bottleneck: true, state: "firing", matches: {firing: 1, pending: 0, no_data: 230, ` + matches + `}});
+			(document.querySelector("output#told") ?? document.querySelector("aside").appendChild(Object.assign(document.createElement("output"), {id: "told"}))).textContent = tone + " " + text;
+		})`)
+		v.sees("#told", want)
+	}
 }

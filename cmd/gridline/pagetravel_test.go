@@ -18,13 +18,19 @@ func (v pageTest) planATrip() {
 	}
 	v.fill("#bottleneck-days", "30")
 	v.sees("#bottleneck-list", `Pohjoisesplanadi westbound.*1 time, \d+ h.* times, `)
-	v.sees("#bottleneck-note", `Only \d\d% of the data`)
+	v.sees("#bottleneck-note", `Only \d\d% of the data.*purple`)
+	v.sees("#bottleneck-list", `\d (h|min|s) lost`)
+	v.sees("#map .rank.past", "")
+	if address := v.run("location.hash"); !strings.Contains(address, "bottlenecks=30") {
+		v.t.Errorf("the address is %s", address)
+	}
 
 	v.fill("#trip [name=destination]", "<b>Pier")
 	v.click("#trip .primary")
 	v.sees("#travel-time .problem", `no street or segment "<b>Pier"`)
 	v.run(`location.hash = "view=travel&map=60.17,24.945,15"`)
 	v.sees("#travel-time", "Click its start")
+	v.sees("#bottleneck-list", `for \d h`) // That address has no period.
 	v.do(chromedp.MouseClickXY(900, 500))
 	v.sees("#travel-time", "Now click where it ends")
 	v.do(chromedp.MouseClickXY(1000, 400))

@@ -4,10 +4,13 @@ import { getPlace, useToken } from "./api.js";
 import { MAP_MEASURES, mapMeasures } from "./colours.js";
 import { $ } from "./dom.js";
 import { UNITS } from "./format.js";
-import { centre, chosen, chosenID, chosenQuery, measure, pickedColouring, search, study, ticked, trip, unit, vehicles, vehiclesOfAddress, view, watch } from "./state.js";
+import { bottleneckDays, centre, chosen, chosenID, chosenQuery, measure, pickedColouring, reliabilityDays, search, study, ticked, trip, unit, vehicles, vehiclesOfAddress, view, watch } from "./state.js";
 
 // Any other field is one of the History tab's form.
-const FIELDS = ["token", "view", "search", "query", "with", "colour", "figure", "vehicles", "unit", "map", "through"];
+const FIELDS = ["token", "view", "search", "query", "with", "colour", "figure", "vehicles", "unit", "map", "through", "reliability", "bottlenecks"];
+
+// The Travel tab's periods. The first choice of each list is the default.
+const PERIODS = [["reliability", reliabilityDays, "reliability-days"], ["bottlenecks", bottleneckDays, "bottleneck-days"]];
 
 let tickedIDs; // from the address, until their queries have been loaded
 let acted = false; // whether the user has just clicked or chosen something
@@ -23,6 +26,10 @@ export function readAddress() {
   view.set(["travel", "history", "cluster"].includes(fields.get("view")) ? fields.get("view") : "traffic");
   if (fields.has("show")) study.set(Object.fromEntries([...fields].filter(([key]) => !FIELDS.includes(key))));
   if (view.value === "travel") trip.set(fields.getAll("through"));
+  for (const [field, days, list] of view.value === "travel" ? PERIODS : []) {
+    $(list).selectedIndex = Math.max(0, [...$(list).options].findIndex(({ value }) => value === fields.get(field)));
+    days.set(Number($(list).value));
+  }
   pickedColouring.set(fields.get("colour"));
   measure.set(mapMeasures().includes(fields.get("figure")) ? fields.get("figure") : MAP_MEASURES[0]);
   vehicles.set(fields.get("vehicles") ?? "");
@@ -52,6 +59,7 @@ function currentFields() {
   if (chosenID.value) fields.set("query", chosenID.value);
   if (view.value === "history") for (const id of tickedIDs ?? ticked.value?.map((query) => query.id) ?? []) fields.append("with", id);
   if (view.value === "travel") for (const place of trip.value) fields.append("through", place);
+  for (const [field, days, list] of PERIODS) if (view.value === "travel" && $(list).selectedIndex > 0) fields.set(field, days.value);
   if (pickedColouring.value) fields.set("colour", pickedColouring.value);
   if (measure.value !== MAP_MEASURES[0]) fields.set("figure", measure.value);
   if (vehicles.value || vehiclesOfAddress.value || chosen()?.classes || chosen()?.tags) fields.set("vehicles", vehicles.value);
@@ -70,7 +78,7 @@ export function startAddress() {
     }, { capture: true });
   }
   const stepOf = (fields) => String(new URLSearchParams([...fields].filter(([key, value]) => value && key !== "search" && key !== "map")));
-  watch([view, search, chosenID, chosenQuery, study, ticked, trip, pickedColouring, measure, vehicles, unit, centre], () => {
+  watch([view, search, chosenID, chosenQuery, study, ticked, trip, reliabilityDays, bottleneckDays, pickedColouring, measure, vehicles, unit, centre], () => {
     const [was, is] = [new URLSearchParams(location.hash.slice(1)), currentFields()];
     if (acted && stepOf(was) !== stepOf(is)) {
       acted = false;

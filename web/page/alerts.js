@@ -55,7 +55,9 @@ function placesOf({ id, matches }) {
   if (performance.now() - known.at > 5000) {
     triggered.set(id, Object.assign(known, { at: performance.now() }));
     get(`${pathOf("alerts", id)}?limit=${MAX_PLACES}`).then(({ queries = [] }) => {
-      known.ids = queries.filter(({ state }) => state === "firing").map((match) => ofPlace(match).query);
+      const firing = queries.filter(({ state }) => state === "firing");
+      known.ids = firing.map((match) => ofPlace(match).query);
+      known.sinceMS = Math.min(...firing.map(({ since_ms }) => since_ms));
     }, () => {});
   }
   return known.ids;
@@ -76,11 +78,20 @@ export function condition(rule) {
   return `${figure} ${side} ${speed}`;
 }
 
-// extent says since when a rule fires or, if it has a selector, at how many places it is in its state.
-function extent({ state, matches, since_ms, bottleneck }) {
-  if (bottleneck && (state === "firing" || state === "pending")) return ` at ${formatInt(matches[state])}`;
-  if (matches?.[state]) return ` at ${formatInt(matches[state])} of ${formatInt(Object.values(matches).reduce((sum, n) => sum + n))}`;
-  return state === "firing" ? ` since ${timeOfDay(since_ms)}` : "";
+// describeState says at how many places a rule is in its state, since when it fires, and where it cannot see.
+export function describeState({ id, state, matches, since_ms, bottleneck }) {
+  const { title, tone } = STATES[state];
+  if (!matches?.[state]) return { tone, text: title + (state === "firing" ? ` since ${timeOfDay(since_ms)}` : "") };
+  const all = Object.values(matches).reduce((sum, n) => sum + n);
+  const isRaised = state === "firing" || state === "pending";
+  const at = ` at ${formatInt(matches[state])}${bottleneck && isRaised ? "" : ` of ${formatInt(all)}`}`;
+  // A bottleneck's alert goes on until its traffic is seen to move, so it outlasts the data.
+  if (bottleneck && isRaised && matches.no_data > 0 && matches.no_data + matches.firing + matches.pending === all) {
+    return { tone: STATES.no_data.tone, text: `No data; last ${title.toLowerCase()}${at}` };
+  }
+  const known = state === "firing" && triggered.get(id);
+  const since = known?.ids?.length === matches.firing && Number.isFinite(known.sinceMS) ? ` since ${timeOfDay(known.sinceMS)}` : "";
+  return { tone, text: `${title}${at}${since}${isRaised && matches.no_data > 0 ? `; no data at ${formatInt(matches.no_data)}` : ""}` };
 }
 
 // onlyPlace returns the id of the one place that a rule watches, unless it watches many.
@@ -95,8 +106,7 @@ function describeMany({ query, segments, selector }) {
 }
 
 function item(alert) {
-  const { title, tone } = reachable.value ? STATES[alert.state] : { title: "Unknown", tone: "" };
-  const since = reachable.value ? extent(alert) : "";
+  const { text, tone } = reachable.value ? describeState(alert) : { text: "Unknown", tone: "" };
   const hold = alert.hold_s ? ` for ${span(alert.hold_s)}` : "";
   const remove = (event) => attempt(async () => {
     event.stopPropagation();
@@ -106,7 +116,7 @@ function item(alert) {
   });
   const place = onlyPlace(alert);
   return h("li", { onclick: () => place && chosenID.set(place) },
-    h("button.item", h("b.clipped", alert.id), h(`span.state.${tone}`, title + since)),
+    h("button.item", h("b.clipped", alert.id), h(`span.state.${tone}`, text)),
     h("div.item.continued",
       h("small", `${capital(condition(alert))}${hold}, at ${place ? placeName(place) : describeMany(alert)}`),
       h("button.quiet", { onclick: remove }, "Remove"),

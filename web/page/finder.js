@@ -27,9 +27,9 @@ export const reload = () => reloads.set();
 export const listed = () => (search.value || view.value === "history" ? found : inView).value;
 export const showsMap = () => view.value !== "history" || study.value.show === "map";
 
-// narrowed returns the best matches of the search, or without one the queries for the chosen vehicles.
+// narrowed returns the best matches of the search, or without one the queries for the chosen vehicles. The Travel tab has no search.
 export function narrowed(source) {
-  if (search.value) return found.value.best.length > 0 ? found.value.best : found.value.queries;
+  if (search.value && view.value !== "travel") return found.value.best.length > 0 ? found.value.best : found.value.queries;
   return source.value.queries.filter((query) => classesOf(query) === vehicles.value);
 }
 

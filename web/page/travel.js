@@ -5,7 +5,7 @@ import { download } from "./csv.js";
 import { $, attempt, h, show } from "./dom.js";
 import { counted, duration, lacksInWords, length, percent } from "./format.js";
 import { INK, placeOf, reveal } from "./map.js";
-import { now, reachable, signal, trip, unit, view, watch, zone } from "./state.js";
+import { now, reachable, reliabilityDays as days, signal, trip, unit, vehicles, view, watch, zone } from "./state.js";
 import { DAY_MS, timeOfDay, withOffset } from "./time.js";
 
 const HISTORY_MS = 300_000;
@@ -24,7 +24,7 @@ export const networkQuery = signal();
 export const pathOnNetwork = (what, parameters) => `${pathOf("queries", networkQuery.value)}/${what}?${new URLSearchParams(parameters)}`;
 
 // lastDays is a period as the API takes it.
-export const lastDays = (days) => ({ from_ms: Math.round(now() - days * DAY_MS), to_ms: Math.round(now()), tz: zone.value });
+export const lastDays = (count) => ({ from_ms: Math.round(now() - count * DAY_MS), to_ms: Math.round(now()), tz: zone.value });
 
 // follow keeps a signal at the reply to what is wanted, while the tab is shown. It is undefined until that comes, and has `error` if it fails.
 // It asks again when some signals are set, and after the milliseconds that `wanted` gives.
@@ -59,18 +59,17 @@ export function startTravel(map) {
     if (id !== networkQuery.value) networkQuery.set(id);
   });
   watch([networkQuery], () => ($("show-travel").hidden = !networkQuery.value && view.value !== "travel"));
-  const days = signal(7);
   $("reliability-days").onchange = ({ target }) => days.set(Number(target.value));
   const route = follow([trip], () => onRoute("route", 60_000));
   const time = follow([trip], () => onRoute("travel-time", 2000));
   const reliability = follow([trip, days, zone], () => onRoute("reliability", HISTORY_MS, lastDays(days.value), [days.value, zone.value]));
   startPicking(map, route);
-  watch([route, time, networkQuery, reachable, unit, zone], () => show($("travel-time"), describeTime(route.value, time.value)));
+  watch([route, time, networkQuery, reachable, unit, vehicles, zone], () => show($("travel-time"), describeTime(route.value, time.value)));
   watch([reliability, trip, route], () => {
     $("reliability").hidden = !ends() || Boolean(route.value?.error);
     show($("reliability-table"), describeReliability(reliability.value));
   });
-  $("download-times").onclick = () => attempt(() => downloadTimes(days.value));
+  $("download-times").onclick = () => attempt(() => downloadTimes());
 }
 
 // A route is what the two fields show. A click on the map fills the first that is empty, or else begins a new route.
@@ -117,12 +116,15 @@ function describeTime(route, time) {
   if (route?.error || time?.error) return h("p.problem", route?.error ?? time.error);
   if (!route || !time) return h("p.hint", "Loading…");
   const [title, why] = REASONS[time.reason] ?? [`About ${duration(time.estimate_s)}`, `${duration(time.delay_s)} of delay, or ${time.travel_time_index.toFixed(2)} times as long as at the limits.`];
-  const marks = [`${percent(time.length_with_readings)} of it has readings`, time.thin && "but few", ...lacksInWords(time.doubt)].filter(Boolean).join(", ");
+  const marks = `${percent(time.length_with_readings)} of it has readings${time.thin ? ", but few" : ""}`;
+  const lacks = lacksInWords(time.doubt).join("; ");
   return [
     h(`p.headline.${time.reason === "blocked" ? "bad" : ""}`, title), h("p", why),
     h("p.hint", `${length(route.length_m)} by ${route.streets.join(", ") || "unnamed roads"}: ${duration(route.free_flow_s)} at the limits${route.assumed_limit ? ", some of them assumed" : ""}.`),
     trip.value.length > 2 && h("p.hint", `It passes ${trip.value.slice(1, -1).join(", and then ")}.`),
     !time.reason && h("p.hint", `An estimate from the speeds up to ${timeOfDay(time.end_ms)}; ${marks}.`),
+    !time.reason && lacks && h("p.hint", `It is in doubt for some of the time or the way: ${lacks}.`),
+    vehicles.value && h("p.hint", `The figures here are those of the query “${networkQuery.value}”. The choice of vehicles changes only the map’s colours.`),
   ];
 }
 
@@ -143,13 +145,14 @@ function describeReliability(told) {
       COLUMNS.map(([, , text]) => h("td.number", text(p) ?? "–")),
       h("td.number.faint", [counted(p.quarter_hours, "quarter hour"), blocked && `${blocked} blocked`, lacking && `${lacking} unknown`].filter(Boolean).join(", ")));
   };
-  return h("table", h("thead", h("tr", h("th"), COLUMNS.map(([name, title]) => h("th.number", { title }, name)), h("th.number", "Estimated from"))), h("tbody", [told, ...told.periods].map(row)));
+  const table = h("table", h("thead", h("tr", h("th"), COLUMNS.map(([name, title]) => h("th.number", { title }, name)), h("th.number", "Estimated from"))), h("tbody", [told, ...told.periods].map(row)));
+  return [table, told.map_changed && h("p.hint", "The route or its limits changed in this period. Each quarter hour is held against the limits of its time.")];
 }
 
-async function downloadTimes(days) {
-  const [stepMS, { to_ms }] = [900_000, lastDays(days)];
+async function downloadTimes() {
+  const [stepMS, { to_ms }] = [900_000, lastDays(days.value)];
   const end = to_ms - (to_ms % stepMS);
-  const times = await get(onRoute("travel-time", 0, { from_ms: end - days * DAY_MS, to_ms: end, step_s: stepMS / 1000 }).path, HISTORY_MS);
+  const times = await get(onRoute("travel-time", 0, { from_ms: end - days.value * DAY_MS, to_ms: end, step_s: stepMS / 1000 }).path, HISTORY_MS);
   download("travel-times", times.map(({ start_ms, end_ms, estimate_s, free_flow_s, length_m, length_with_readings, reason, doubt }) => (
     { start: withOffset(start_ms), end: withOffset(end_ms), estimate_s, free_flow_s, length_m, length_with_readings, reason, doubt: doubt?.join(" ") })));
 }

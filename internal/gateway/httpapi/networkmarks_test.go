@@ -4,6 +4,9 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
 )
 
 func TestAPutKeepsTheIDOfAStreetThatIsOnlyReversed(t *testing.T) {
@@ -23,4 +26,14 @@ func TestClosuresWaitForTheClusterVersionThatKnowsThem(t *testing.T) {
 	r, m := newHarness(t, 1), motorwayOf(25, 0, 500)
 	m.Streets.Features[0].Properties.Closed = "car along 0-10"
 	r.refused(errorOf(r.client(0).PutNetwork(t.Context(), "town", m)), http.StatusConflict, "cluster version 10")
+}
+
+func TestANewStreetHasNoDataUntilAWindowIsOnItsMap(t *testing.T) {
+	r := newHarness(t, 1)
+	r.sendPieces(r.tableOf(r.addNetworkOf(motorwayOf(25, 0, 500)), 1, speedByNumber))
+	r.editTown(motorwayOf(25, 0, 500, 1000))
+	got, err := r.client(0).TravelTime(t.Context(), client.Trip{Query: "roads", Origin: "m500to1000-northbound", Destination: "m500to1000-northbound"})
+	if err != nil || got.Reason != api.TravelNoData {
+		t.Errorf("got %+v, %v", got, err)
+	}
 }

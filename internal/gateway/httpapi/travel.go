@@ -121,7 +121,10 @@ func (h *travelHandlers) newest(ctx context.Context, in *RouteChoice) (t api.Tra
 		return t, err
 	}
 	route, err := h.routeOn(ctx, in, n.Query, n.Map)
-	if err != nil {
+	if isNotFound(err) && n.NextMap != nil { // A new street has no data until a window is on its map.
+		route, err = h.routeOn(ctx, in, n.Query, n.NextMap)
+		return route.Time(func(int) travel.Traffic { return travel.Traffic{} }), err
+	} else if err != nil {
 		return t, err
 	}
 	earlier, err := inspect(h.backend, func(node.Now) []gateway.Event { return h.backend.Earlier(n, travel.RecentS, apartS) })

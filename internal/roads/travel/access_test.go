@@ -59,3 +59,11 @@ func TestARampWithoutALimitIsNoFastRoad(t *testing.T) {
 		}
 	}
 }
+
+func TestASegmentsNameIsAnEnd(t *testing.T) {
+	town := newTown(t)
+	name := string(town.AppendName(nil, town.eastbound("b")))
+	if route, err := town.between(name, name); err != nil || short(route.Describe().Segments...) != "b" {
+		t.Errorf("%q gives %v, %v", name, route, err)
+	}
+}

@@ -35,7 +35,7 @@ const (
 	choiceBytes = 128
 )
 
-// FindEnd reads "longitude,latitude", a segment's id, a street's name, or two names with "&" between them for their junction.
+// FindEnd reads "longitude,latitude", a segment's id or name, a street's name, or two names with "&" between them for their junction.
 // A segment stands for its start if the route begins there, and otherwise for its end.
 func FindEnd(meter roads.Meter, m *roads.Map, text string, begins bool) (End, error) {
 	if len(text) > 2*roads.MaxNameBytes+len(" & ") {
@@ -44,7 +44,7 @@ func FindEnd(meter roads.Meter, m *roads.Map, text string, begins bool) (End, er
 	if p, isPoint := pointOf(text); isPoint {
 		return endNear(meter, m, p)
 	}
-	if s, isID := m.Find(text); isID && begins {
+	if s, isID := segmentOf(m, text); isID && begins {
 		return End{{Position: roads.Position{Segment: s}}}, nil
 	} else if isID {
 		return End{{Position: roads.Position{Segment: s, Metres: m.LengthM(s)}}}, nil
@@ -60,6 +60,21 @@ func FindEnd(meter roads.Meter, m *roads.Map, text string, begins bool) (End, er
 		return nil, fmt.Errorf("%q meets no other street", text)
 	}
 	return end, nil
+}
+
+// segmentOf returns the segment that has an id, or a whole name such as "Main Street northbound, Quay to Hill Road".
+func segmentOf(m *roads.Map, text string) (roads.Segment, bool) {
+	if s, found := m.Find(text); found || !strings.Contains(text, "bound") {
+		return s, found
+	}
+	var name []byte
+	for s := range roads.Segment(m.Segments()) {
+		name = m.AppendName(name[:0], s)
+		if string(name) == strings.TrimSpace(text) {
+			return s, true
+		}
+	}
+	return 0, false
 }
 
 // junctionsAlong returns the end that has those junctions of some segments which pass a test. The segments must be in order.

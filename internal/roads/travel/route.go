@@ -43,7 +43,7 @@ func (r Roads) Route(meter roads.Meter, ends ...End) (Route, error) {
 		if from, err = search.advance(from, to, i == len(ends)-2); err != nil {
 			return nil, err
 		} else if len(from) == 0 {
-			return nil, errors.New("the network has no way from the one end to the next")
+			return nil, errors.New("there is no way there that these vehicles may take")
 		}
 	}
 	route := search.wayTo(from[0])
