@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -85,12 +86,16 @@ func TestAStreetBesideAMotorwayHasItsOwnSpeedsOrSaysThatItCannot(t *testing.T) {
 		}
 	}
 	must(apiClient.PutNetwork(t.Context(), "city", corrected))
-	if said := run("query add-streets"); !strings.Contains(said, "there already") || figures() != "1 7 [{5.56 1 1 1}] []" {
-		t.Errorf("after its limit was corrected the command said %s, and left %s", said, figures())
+	limit := func() float64 {
+		all := must(apiClient.NetworkMap(t.Context(), "city")).Streets.Features
+		return all[slices.IndexFunc(all, func(s api.Street) bool { return s.Properties.Name == "School Street" })].Properties.LimitMPS
+	}
+	if said := run("query add-streets"); !strings.Contains(said, "there already") || limit() != 5.56 || figures() != "1 7 [{8.33 0 0 0}] []" {
+		t.Errorf("after its limit was corrected the command said %s, and left the limit %v and the past %s", said, limit(), figures())
 	}
 	run("network put city")
-	if figures() != "1 7 [{8.33 0 0 0}] []" {
-		t.Errorf("with the extract's limit it has %s", figures())
+	if limit() != 5.56 || figures() != "1 7 [{8.33 0 0 0}] []" {
+		t.Errorf("after a put without streets it has the limit %v and the past %s", limit(), figures())
 	}
 
 	at := func(minutes time.Duration) string { return day.Add(minutes * time.Minute).Format(time.RFC3339) }
