@@ -39,6 +39,7 @@ class Cluster:
     token: str = ""
     tls: ssl.SSLContext = None
     mqtt: dict = field(default_factory=dict)  # from a station's URL to its host:port for MQTT
+    all_stopped: bool = False  # while no node runs, nobody can reply, so insist does not count its attempts
 
     @classmethod
     def from_manifest(cls, manifest):
@@ -77,10 +78,13 @@ class Cluster:
 
     def insist(self, random, method, path, body=None):
         """Repeats a request at any gateway until there is a definite reply. Returns that, and the number of attempts."""
-        for attempt in range(1, 200):
+        attempt, left = 0, 199
+        while left:
+            attempt += 1
             reply = self.call(method, random.choice(self.gateways) + path, body, timeout=8)
             if reply.status not in (0, 503):
                 return reply, attempt
+            left -= not self.all_stopped
             time.sleep(0.4)
         return reply, attempt
 

@@ -221,8 +221,11 @@ class Mishaps:
     @fault
     def long_stop(self) -> None:
         """It outlasts late_s, the resend horizon and the shorter retention."""
-        with self.random.choice([self.machines.down, self.machines.paused])(*self.machines.named(self.random.choice(["station", ""]))):
+        stopped, role = self.random.choice([self.machines.down, self.machines.paused]), self.random.choice(["station", ""])
+        with stopped(*self.machines.named(role)):
+            self.machines.api.all_stopped = not role
             self.linger(130, 170)
+            self.machines.api.all_stopped = False
 
     @fault
     def copied_machine(self) -> None:
