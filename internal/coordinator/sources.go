@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/lease"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -51,7 +52,7 @@ func (l *leader) tendSources(now node.Now, b *state.Batch) {
 		if token := l.leases[name].token; view.JudgeRenewal(all, name, token) != lease.Taken {
 			delete(l.leases, name)
 		} else if view.FindSource(all, name) < 0 {
-			added := view.Source{Name: name, ID: -1, Token: token}
+			added := view.Source{Name: name, ID: -1, Token: token, Owned: l.state.View.Cluster.Version >= version.Second}
 			if n := len(all); n > 0 {
 				added.ID = all[n-1].ID - 1
 			}

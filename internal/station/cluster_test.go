@@ -21,6 +21,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/machine"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -234,7 +235,7 @@ func (n *testNode) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 func (n *testNode) start() {
 	n.Start(func(env node.Env) node.Logic {
 		run := n.cluster.Random.Uint64() | 1
-		attached := node.Attach(n, env, view.Node{Name: n.Name, Role: view.Station, Station: n.id, Machine: cmp.Or(n.machine, n.Name), Run: run}, "", []string{coordinatorName})
+		attached := node.Attach(n, env, view.Node{Name: n.Name, Role: view.Station, Station: n.id, Machine: cmp.Or(n.machine, n.Name), Run: run, Versions: version.Program}, "", []string{coordinatorName})
 		var err error
 		n.Station, err = Open(Config{
 			ID: n.id, Env: env, Disk: n.disk, Run: run, Secret: n.cluster.Random.Uint64(), Machine: machine.ID{Hardware: 1 + uint64(n.id), Boot: run},

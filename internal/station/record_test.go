@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -174,7 +175,7 @@ type merger struct {
 
 func (c *cluster) startMerger() {
 	c.Host(mergerName).Start(func(env node.Env) node.Logic {
-		self := view.Node{Name: mergerName, Role: view.Merger, Machine: mergerName, Run: 1}
+		self := view.Node{Name: mergerName, Role: view.Merger, Machine: mergerName, Run: 1, Versions: version.Program}
 		return node.Attach(&merger{cluster: c, env: env}, env, self, "", []string{coordinatorName})
 	})
 }

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/lease"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -95,9 +97,39 @@ func TestOneTokenFillsNeitherAHeartbeatNorTheListOfSources(t *testing.T) {
 	}
 }
 
+// finalize raises the ring's cluster version, with a change of leader.
+func (c *cluster) finalize() {
+	c.Host(coordinatorName).Kill()
+	term, rows := c.store.Elect()
+	stored, _ := state.Load(rows)
+	b := stored.NewBatch()
+	b.Cluster = new(stored.View.Cluster)
+	b.Cluster.Version = version.Second
+	if err := term.Commit(b.Rows()); err != nil {
+		c.Fatal(err)
+	}
+	c.startCoordinator()
+	c.Run(10 * sec)
+}
+
+// Cluster version 9 took any token, so the programs that share such a source may each have their own.
+func TestASourceThatSeveralTokensSharedBeforeAnUpgradeIsNotSilentAfterIt(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	for part, token := range []string{"first", "second"} {
+		r := lease.Renewal{Source: "source-topic", Parts: []int{part}, Of: 2, Token: token}
+		c.Every(lease.RenewEvery, func() { c.nodes[3].Do(func(now node.Now) { c.nodes[3].RenewLease(now, r) }) })
+	}
+	c.Run(15 * sec)
+	c.finalize()
+	c.Run(10 * sec)
+	c.expectNamed(-1, false, c.first+2, c.Second()-2)
+}
+
 func TestNoOtherTokenCanHideThatASourceHasDied(t *testing.T) {
 	t.Parallel()
 	c := newRing(t, 1)
+	c.finalize()
 	renew := func(token string) (outcome lease.Outcome) {
 		r := lease.Whole("source-buses")
 		r.Token = token

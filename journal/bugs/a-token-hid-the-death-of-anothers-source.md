@@ -12,6 +12,6 @@ With a larger `of`, the same request would have made a live source silent.
 **Fix.** One function, `view.JudgeRenewal`, decides for both: only the token that first named a source, and the root, may renew it. Any other gets 409, whose text the Kafka source and the GTFS bridge print.
 The leader also applies the rule to a source whose row is not committed yet. A station no longer takes two tokens' equal renewals for one.
 
-**Cost.** Two bridges for one feed must share a token. A source that is given a token of another name stays silent until an operator forgets it, once.
+**Cost.** A source that 0.10.0 named [is not guarded](an-upgrade-silenced-a-shared-source.md) until it has been forgotten once. Two bridges for one feed must share a token. A source that is given a token of another name stays silent until an operator forgets it, once.
 
 **Test.** `TestNoOtherTokenCanHideThatASourceHasDied` in internal/station.

@@ -98,6 +98,9 @@ type Source struct {
 	ID     city.StationID // by which frames name it; it is negative
 	Silent bool           `cbor:",omitempty"`
 	Token  string         `cbor:",omitempty"` // that first named it; empty for the root
+
+	// Owned says that only Token and the root may renew it. One that was named in cluster version 9 may have programs with other tokens.
+	Owned bool `cbor:",omitempty"`
 }
 
 // FindSource returns the index of the source that has a name, or -1.
@@ -110,7 +113,7 @@ func JudgeRenewal(all []Source, name, token string) lease.Outcome {
 	own := 0
 	for _, s := range all {
 		switch {
-		case s.Name == name && lease.MayRenew(token, s.Token):
+		case s.Name == name && (!s.Owned || lease.MayRenew(token, s.Token)):
 			return lease.Taken
 		case s.Name == name:
 			return lease.NotOwner
