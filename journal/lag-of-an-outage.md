@@ -23,7 +23,7 @@ A mark can reach a sealed second only through a frame of its `late_s`: after tha
 ## How it works
 
 - Each member keeps the greatest age in the group's frames, for two minutes or twice that age. The lag is a quarter more, and at most `late_s`. It is the greatest and not a usual age, since `observed` is a floor.
-- A writer logs the lag in a second before it attends the one before. So the first second that an outage leaves unattended has the note.
+- A writer logs the lag in a second before it attends the one before. So the first second that an outage leaves unattended has the note. The writer of an epoch that takes over logs it in its first second as soon as it starts.
 - A silence needs no such care, since its writer lives. Its first second marks the lag, and the time that it may have gone unnoticed: 4 s for a station, and 15 s for a source. It lowers no `observed`, as before.
 - The frame has one entry for the whole run of ages, beside those for shed late readings, and takes their way into windows, bins, segments and the archive. An entry for each age would have been 1 GB for 200,000 queries and a lag of 75 s (computed, not run).
 

@@ -237,11 +237,32 @@ func (w *writer) observe(now node.Now, through reading.Second) bool {
 			n.carried = second.Carry(n.Note, w.appendForSeal)
 		}
 	}
+	if !w.noteFirstLag(progress.Lag) {
+		return false
+	}
 	for at := sealed + 1; at <= min(through, w.seat.Mark()); at++ {
 		if second := w.second(at); second != nil && !(w.noteLag(second, progress.Lag) && second.Attend(w.appendForSeal)) {
 			return false
 		}
 	}
+	return true
+}
+
+// noteFirstLag logs the group's lag in the second with which the epoch takes over from another, as early as it can. The writer that hands
+// over attends its last second without waiting for that, and cannot log in this epoch. It reports false if the log has no room.
+func (w *writer) noteFirstLag(lag reading.Second) bool {
+	first := w.seat.Closed() + 1
+	if w.lagNoted >= first || lag == 0 {
+		return true
+	}
+	second := w.second(first)
+	if second == nil {
+		return true
+	}
+	if !second.Note(observed.Note{Lag: lag}, w.appendForSeal) {
+		return false
+	}
+	w.lagNoted = first
 	return true
 }
 

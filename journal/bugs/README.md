@@ -280,6 +280,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A dead source ended an alert for speeding](a-dead-source-ended-an-alert.md)
 - [A token could hide the death of another token's source](a-token-hid-the-death-of-anothers-source.md)
 - [An upgrade silenced a source that several tokens shared](an-upgrade-silenced-a-shared-source.md)
+- [An outage in an epoch's first second marked no earlier ones](an-outage-in-a-hand-over-marked-no-earlier-seconds.md)
 - [A mask had two meanings](a-mask-had-two-meanings.md)
 - [A mask of one group hides every group's history](a-mask-hides-every-groups-history.md) **Open.**
 - [`vehicles` was less exact than the reference stated](vehicles-was-less-exact-than-stated.md)

@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/epoch"
 	"github.com/gridline/gridline/internal/model/grid"
 	sources "github.com/gridline/gridline/internal/model/lease"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -138,16 +139,34 @@ func (r *lateRoad) answersAbout(from, to reading.Second) map[string][]api.Answer
 func TestNoAnswerCallsTheSecondsThatALateFeedHasLostAnEmptyRoad(t *testing.T) {
 	t.Parallel()
 	stations := func(r *lateRoad) func() { return r.powerOff(r.all(view.Station)...) }
+	// The writer is drained, and the stations lose power when the next epoch is so old.
+	inHandOver := func(age time.Duration) func(*lateRoad) func() {
+		return func(r *lateRoad) func() {
+			newest := func() epoch.Epoch {
+				epochs := r.view.Groups[r.home.self.Station].Epochs
+				return epochs[len(epochs)-1]
+			}
+			before := newest().Number
+			r.through = r.members()[2]
+			r.call(control.Request{Drain: &r.home.Name}, func(*control.Reply) {})
+			r.await(30*s, func() bool { return newest().Number > before && newest().First != 0 })
+			r.Run(time.Duration(newest().First.Millis()-r.Millis())*ms + age)
+			return stations(r)
+		}
+	}
 	for name, fault := range map[string]struct {
 		begin func(*lateRoad) (end func())
 		lasts time.Duration
 	}{
-		"the stations are off for a moment":      {stations, 3 * s},
-		"the stations are off for beyond late_s": {stations, 45 * s},
-		"everything is off":                      {func(r *lateRoad) func() { return r.powerOff(r.machines...) }, 30 * s},
-		"two members are off":                    {func(r *lateRoad) func() { return r.powerOff(r.members()[1:]...) }, 30 * s},
-		"the feed's station is off":              {func(r *lateRoad) func() { return r.powerOff(r.through) }, 30 * s},
-		"the feed's station is cut off":          {func(r *lateRoad) func() { return r.Impair(sim.Around(r.through.Name), sim.Conditions{Cut: true}) }, 30 * s},
+		"the stations are off just before a hand-over":     {inHandOver(-300 * ms), 30 * s},
+		"the stations are off in an epoch's first second":  {inHandOver(700 * ms), 30 * s},
+		"the stations are off in an epoch's second second": {inHandOver(1700 * ms), 30 * s},
+		"the stations are off for a moment":                {stations, 3 * s},
+		"the stations are off for beyond late_s":           {stations, 45 * s},
+		"everything is off":                                {func(r *lateRoad) func() { return r.powerOff(r.machines...) }, 30 * s},
+		"two members are off":                              {func(r *lateRoad) func() { return r.powerOff(r.members()[1:]...) }, 30 * s},
+		"the feed's station is off":                        {func(r *lateRoad) func() { return r.powerOff(r.through) }, 30 * s},
+		"the feed's station is cut off":                    {func(r *lateRoad) func() { return r.Impair(sim.Around(r.through.Name), sim.Conditions{Cut: true}) }, 30 * s},
 		"the source is dead": {func(r *lateRoad) func() {
 			r.sourceRuns = false
 			return func() { r.sourceRuns = true }
@@ -160,6 +179,7 @@ func TestNoAnswerCallsTheSecondsThatALateFeedHasLostAnEmptyRoad(t *testing.T) {
 				from := c.Second() / binS * binS
 				c.Run(60*s + c.Between(0, 5*s))
 				began, end := c.Second(), fault.begin(r)
+				struck := c.Second() // later than began if the fault waits for a hand-over
 				var noticedMS int64
 				if !r.sourceRuns { // The answers that are cut off before its lease lapses are an open bug, which internal/station shows.
 					noticedMS = c.Millis() + 5000 + int64(c.city.GraceMS)
@@ -176,7 +196,7 @@ func TestNoAnswerCallsTheSecondsThatALateFeedHasLostAnEmptyRoad(t *testing.T) {
 						if a.EndMS <= (began-lateRoadLateS-1).Millis()-int64(c.city.GraceMS) && (a.Count == 0 || a.InDoubt()) {
 							c.violation("%s that was final before the fault is %+v", kind, a)
 						}
-						if a.Status != api.Gap && a.Status != api.Incomplete && a.StartMS < began.Millis() && a.Count < 4*uint64(a.EndMS-a.StartMS)/1000 {
+						if a.Status != api.Gap && a.Status != api.Incomplete && a.StartMS < struck.Millis() && a.Count < 4*uint64(a.EndMS-a.StartMS)/1000 {
 							lost++
 						}
 					}
