@@ -748,6 +748,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Faulty test
 
+- [The check of cut-offs gave up on a cluster that it had stopped](a-check-gave-up-on-a-stopped-cluster.md)
 - [Tests changed a store that a gateway was using](tests-changed-a-store-that-was-in-use.md)
 - [A test's shift of the clock crashed a node](a-shift-of-the-clock-crashed-a-node.md)
 - [The station that an upgrade's test keeps away had time to report](an-absent-station-had-time-to-report.md)
