@@ -7262,7 +7262,7 @@ paths:
             - administer
       summary: Count some masked seconds of a group again
     put:
-      description: Windows that need them are incomplete, and all bins of history that overlap them are missing. Nothing is deleted.
+      description: It hides the readings that arrived at the group in them, also late ones. Windows and bins that could have any are incomplete, from late_s earlier on. Nothing is deleted.
       operationId: mask
       parameters:
         - description: From before the first try. If what the request is about has changed since, it is refused with a 409.

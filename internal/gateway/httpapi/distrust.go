@@ -27,7 +27,7 @@ func (h *distrustHandlers) register(rs *routes) {
 	}, onNode(h.ban(true)))
 	register(rs, operation{
 		route: "PUT /v1/groups/{group}/mask", right: Administer, changes: true, id: "mask", summary: "Make some seconds of a group incomplete",
-		details: "Windows that need them are incomplete, and all bins of history that overlap them are missing. Nothing is deleted.", refusals: refusals(),
+		details: "It hides the readings that arrived at the group in them, also late ones. Windows and bins that could have any are incomplete, from late_s earlier on. Nothing is deleted.", refusals: refusals(),
 	}, h.mask(false))
 	register(rs, operation{
 		route: "DELETE /v1/groups/{group}/mask", right: Administer, changes: true, id: "unmask", summary: "Count some masked seconds of a group again", refusals: refusals(),
