@@ -23,7 +23,11 @@ type RuleOptions struct {
 
 // PutRuleWith is PutRule with options.
 func (c *Client) PutRuleWith(ctx context.Context, id string, r api.Rule, o RuleOptions) (a api.Alert, err error) {
-	err = c.change(ctx, http.MethodPut, fmt.Sprintf("/v1/alerts/%s?replace=%t&idle=%t&backup_ms=%d", segment(id), o.Replace, o.Idle, o.BackupMS), r, &a)
+	path := fmt.Sprintf("/v1/alerts/%s?replace=%t&idle=%t", segment(id), o.Replace, o.Idle)
+	if o.BackupMS != 0 { // A gateway refuses a parameter that it does not know, and may be the last to be upgraded.
+		path += fmt.Sprint("&backup_ms=", o.BackupMS)
+	}
+	err = c.change(ctx, http.MethodPut, path, r, &a)
 	return a, err
 }
 
