@@ -29,6 +29,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A short gap, or a new refresh, hid an alert in silence](a-short-gap-hid-an-alert.md)
 - [A breach in an outage of the gateways and mergers was never judged](a-breach-in-an-outage-was-never-judged.md)
 - [Ended alerts were dropped while the gateway's disk had room](alerts-were-dropped-while-a-disk-had-room.md)
+- [Shelved alerts were given up while a full store could not take them](shelved-alerts-were-given-up-beside-a-full-store.md)
 - [The Go sender's backlog never got through a narrow link](gos-backlog-never-fitted-a-narrow-link.md)
 - [The Go sender took a long round trip, or slow rounds, for a narrow uplink](a-slow-round-passed-for-a-narrow-uplink.md)
 - [Python's backlog never got through a narrow link](pythons-backlog-never-fitted-a-narrow-link.md)
@@ -473,6 +474,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Hang
 
+- [A full store held back the alerts that it had](a-full-store-held-back-the-alerts-that-it-had.md)
 - [Disks filled while no coordinator led, and the group never saved again](disks-filled-while-no-coordinator-led.md)
 - [Digests expired within a long resend horizon, and a restart never ended](digests-expired-within-the-resend-horizon.md)
 - [A group whose disks had all filled never saved again](full-disks-stopped-a-group-for-good.md)
@@ -666,6 +668,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [An `up` that failed counted as the city's first cluster](a-failed-up-counted-as-a-cluster.md)
 - [A change that a gateway heard of late took its streams back](a-change-heard-of-late-took-a-stream-back.md)
 - [A client that cannot state its positions can skip a new query's first windows](a-client-without-positions-skips-a-new-querys-windows.md) **Open.**
+- [A new client could make no rule at a gateway that had yet to be upgraded](a-new-client-could-make-no-rule-at-an-old-gateway.md)
 - [An hour without a usual speed ended a jam's alert](a-new-hour-ended-a-jam.md)
 - [A move to a new cluster left alerts firing in silence](a-move-left-alerts-firing.md)
 - [After a table was cut short, a gap covers a window that some segments have](a-gap-covers-rows-of-a-table-that-was-cut-short.md) **Open.**

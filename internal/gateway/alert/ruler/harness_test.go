@@ -54,6 +54,7 @@ type world struct {
 	largest  int // post, in bytes
 
 	leaderAway, hookDown, storeAway bool
+	storeFull                       bool   // it can be read, but takes no file
 	waiting                         bool   // the merger has no window to answer
 	afterRecord                     func() // is called after each that an owner has written
 }
@@ -73,8 +74,8 @@ type host struct {
 
 func newWorld(t testing.TB, queries ...string) *world {
 	w := &world{World: sim.New(1), TB: t, speed: func(string) reading.Speed { return free }}
-	w.files.Before = func(string, string) error {
-		if w.storeAway {
+	w.files.Before = func(call, _ string) error {
+		if w.storeAway || w.storeFull && call == "write" {
 			return errors.New("the store is away")
 		}
 		return nil

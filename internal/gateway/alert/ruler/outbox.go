@@ -86,15 +86,20 @@ type pager struct {
 	shared, own pageStore // the store of history, and the shelf
 }
 
-// A pageStore is a place for pages, and how its last call went.
+// A pageStore is a place for pages. Reads and writes are tracked apart, since a full disk still gives the pages that it has.
 type pageStore struct {
 	store.Store
+	reads, writes pageAccess
+}
+
+// A pageAccess is how the last read, or the last write, went.
+type pageAccess struct {
 	fails   bool
-	retryAt time.Duration // until when it is left alone, after a failure
+	retryAt time.Duration // until when no other is tried, after a failure
 }
 
 // hasNoRoom reports whether neither place takes pages.
-func (r *Ruler) hasNoRoom() bool { return r.shared.fails && (!r.hasShelf() || r.own.fails) }
+func (r *Ruler) hasNoRoom() bool { return r.shared.writes.fails && (!r.hasShelf() || r.own.writes.fails) }
 
 // hasShelf reports whether pages may be shelved. An owner of the first cluster version would take them for lost.
 func (r *Ruler) hasShelf() bool { return r.Shelf != nil && r.seen.version >= version.Second }
@@ -212,7 +217,7 @@ func withStore(call func(context.Context) error) error {
 
 // callStore reads or writes a page of a shard in the background, and calls then if that succeeds. The caller must have checked
 // mayCallStore.
-func (r *Ruler) callStore(s *shard, at *pageStore, call func(context.Context) error, then func(node.Now)) {
+func (r *Ruler) callStore(s *shard, at *pageStore, how *pageAccess, call func(context.Context) error, then func(node.Now)) {
 	var err error
 	s.paging = true
 	r.pageCalls++
@@ -220,7 +225,7 @@ func (r *Ruler) callStore(s *shard, at *pageStore, call func(context.Context) er
 		if r.byKey[s.rule.key] != s.rule {
 			return // of an earlier term
 		}
-		s.paging, s.storeFailure, at.fails = false, "", err != nil
+		s.paging, s.storeFailure, how.fails = false, "", err != nil
 		r.pageCalls--
 		if err == nil {
 			then(now)
@@ -231,12 +236,12 @@ func (r *Ruler) callStore(s *shard, at *pageStore, call func(context.Context) er
 			where = "on the gateway's disk"
 		}
 		r.Log.Warn("cannot keep the alerts that wait "+where, "rule", s.rule.ID, "error", err)
-		at.retryAt, s.storeFailure = now.Mono+afterStoreFailure, "alerts wait "+where+": "+err.Error()
+		how.retryAt, s.storeFailure, s.shelvedUntil = now.Mono+afterStoreFailure, "alerts wait "+where+": "+err.Error(), 0
 	})
 }
 
-func (r *Ruler) mayCallStore(now node.Now, s *shard, at *pageStore) bool {
-	return !s.paging && !s.posting && r.pageCalls < maxPageCalls && now.Mono >= at.retryAt && at.Store != nil
+func (r *Ruler) mayCallStore(now node.Now, s *shard, at *pageStore, how pageAccess) bool {
+	return !s.paging && !s.posting && r.pageCalls < maxPageCalls && now.Mono >= how.retryAt && at.Store != nil
 }
 
 func (r *Ruler) room() int {
@@ -277,9 +282,9 @@ func (r *Ruler) shorten(now node.Now, w *rule) {
 		}
 		switch {
 		case now.Mono < r.settlesAt:
-		case len(s.tail) >= spillAt && r.mayCallStore(now, s, &r.shared):
+		case len(s.tail) >= spillAt && r.mayCallStore(now, s, &r.shared, r.shared.writes):
 			r.spill(s, &r.shared)
-		case len(s.tail) >= dropAt && r.shared.fails && r.hasShelf() && r.mayCallStore(now, s, &r.own): // No sooner, since a record outlasts this gateway's disk.
+		case len(s.tail) >= dropAt && r.shared.writes.fails && r.hasShelf() && r.mayCallStore(now, s, &r.own, r.own.writes): // No sooner, since a record outlasts this gateway's disk.
 			r.spill(s, &r.own)
 		}
 	}
@@ -291,7 +296,7 @@ func (r *Ruler) spill(s *shard, to *pageStore) {
 	name, packed := s.pageName(r.term, number), encode(s.tail[:n])
 	page := append(binary.LittleEndian.AppendUint32(nil, uint32(len(packed))), packed...)
 	s.nextPage++
-	r.callStore(s, to, func(ctx context.Context) error { return to.Write(ctx, name, page) }, func(now node.Now) {
+	r.callStore(s, to, &to.writes, func(ctx context.Context) error { return to.Write(ctx, name, page) }, func(now node.Now) {
 		run := pageRun{r.term, number, 1, to == &r.own}
 		if last := len(s.pages) - 1; last >= 0 && s.pages[last].precedes(run) {
 			s.pages[last].Count++
@@ -317,11 +322,16 @@ func (r *Ruler) placeOfPage(s *shard) *pageStore {
 func (r *Ruler) readPage(s *shard) {
 	name, from := s.pageName(s.pages[0].Term, s.pages[0].First), r.placeOfPage(s)
 	var entries []*entry
-	var lost error
-	r.callStore(s, from, func(ctx context.Context) error {
+	var lost, refusal error
+	awaited := s.pages[0].Shelved && from == &r.shared
+	probeName := s.pageName(r.term, -1)
+	r.callStore(s, from, &from.reads, func(ctx context.Context) error {
 		packed, err := readSized(ctx, from.Store, name)
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			lost = err
+			if awaited {
+				refusal = tryWriting(ctx, from.Store, probeName)
+			}
 			return nil
 		}
 		if err == nil {
@@ -329,7 +339,7 @@ func (r *Ruler) readPage(s *shard) {
 		}
 		return err
 	}, func(now node.Now) {
-		if errors.Is(lost, fs.ErrNotExist) && r.looksAgain(now, s, from) {
+		if errors.Is(lost, fs.ErrNotExist) && r.looksAgain(now, s, from, refusal) {
 			return
 		}
 		if lost != nil {

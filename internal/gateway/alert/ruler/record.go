@@ -103,7 +103,7 @@ func (r *Ruler) load(now node.Now, records map[string][]byte) {
 	}
 	r.rules, r.byKey, r.byID = nil, map[string]*rule{}, map[string][]*rule{}
 	r.turns.small, r.turns.large, r.turns.lastOf = nil, nil, map[string]int{}
-	r.committer, r.pager = committer{checkpointAt: now.Mono}, pager{shared: pageStore{Store: r.Store, fails: r.Store == nil}, own: pageStore{Store: r.Shelf}}
+	r.committer, r.pager = committer{checkpointAt: now.Mono}, pager{shared: pageStore{Store: r.Store, writes: pageAccess{fails: r.Store == nil}}, own: pageStore{Store: r.Shelf}}
 	r.asked = &questions{byWindow: map[window]*question{}, countedAt: now.Mono}
 	var judged checkpoint
 	r.decodeRecord(checkpointKey, records[checkpointKey], &judged)

@@ -196,7 +196,10 @@ func (r *Ruler) postEntries(now node.Now, w *rule) bool {
 func (r *Ruler) readPages(now node.Now, w *rule) {
 	hasOne := slices.ContainsFunc(w.shards, func(s *shard) bool { return s.head != nil || s.paging })
 	for _, s := range w.shards {
-		if len(s.pages) > 0 && s.head == nil && now.Mono >= s.readAt && r.mayCallStore(now, s, r.placeOfPage(s)) && (!hasOne || w.failure == "" && r.queued < r.room()/2) {
+		if len(s.pages) == 0 || s.head != nil || now.Mono < s.readAt {
+			continue
+		}
+		if from := r.placeOfPage(s); r.mayCallStore(now, s, from, from.reads) && (!hasOne || w.failure == "" && r.queued < r.room()/2) {
 			r.readPage(s)
 			hasOne = true
 		}

@@ -1,7 +1,6 @@
 package ruler
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -16,7 +15,8 @@ import (
 // A shelf is a gateway's own disk, which takes pages while the store is away. Its gateway moves them to the store as soon as it can, whether
 // or not it still owns the alerts. So any owner finds a page on its own shelf or in the store, unless that gateway is down.
 
-// shelfWait is how long an owner waits for pages that are on another gateway's shelf. Later notifications wait behind them.
+// shelfWait is how long an owner waits for pages that are on another gateway's shelf, once the store could take them.
+// Later notifications wait behind them.
 const shelfWait = 2 * time.Minute
 
 // A shelver is the state of emptying the shelf.
@@ -61,8 +61,8 @@ func movePages(from, to store.Store, folder string) error {
 	return err
 }
 
-// looksAgain reports whether a shard's first page, which is not in one place, may yet be found.
-func (r *Ruler) looksAgain(now node.Now, s *shard, from *pageStore) bool {
+// looksAgain reports whether a shard's first page, which is not in one place, may yet be found. refusal is why the store takes no pages, if so.
+func (r *Ruler) looksAgain(now node.Now, s *shard, from *pageStore, refusal error) bool {
 	if from == &r.own {
 		s.offShelf = true
 		return true
@@ -70,10 +70,24 @@ func (r *Ruler) looksAgain(now node.Now, s *shard, from *pageStore) bool {
 	if !s.pages[0].Shelved {
 		return false
 	}
-	s.shelvedUntil = cmp.Or(s.shelvedUntil, now.Mono+shelfWait)
+	if s.shelvedUntil == 0 || refusal != nil {
+		s.shelvedUntil = now.Mono + shelfWait
+	}
 	if now.Mono >= s.shelvedUntil {
 		return false
 	}
 	s.readAt, s.storeFailure = now.Mono+afterStoreFailure, "alerts wait on the disk of another gateway, which has yet to move them to the store of history"
+	if refusal != nil {
+		s.storeFailure += ": " + refusal.Error()
+	}
 	return true
+}
+
+// tryWriting returns an error unless a store has room for a large page.
+func tryWriting(ctx context.Context, to store.Store, name string) error {
+	const largePage = 256 << 10
+	if err := to.Write(ctx, name, make([]byte, largePage)); err != nil {
+		return err
+	}
+	return to.Remove(ctx, name)
 }

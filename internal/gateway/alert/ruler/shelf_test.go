@@ -56,6 +56,33 @@ func TestANewOwnerWaitsForThePagesOfAGatewayThatIsAwayAndThenNamesThem(t *testin
 	}
 }
 
+func TestAFullStoreStillGivesItsPages(t *testing.T) {
+	w := newWorld(t, numbered(3)...)
+	w.longest, w.hookDown = 8, true
+	w.startOwner()
+	w.addRule("jam", api.Rule{})
+	w.flap(20)
+	w.storeFull = true
+	w.flap(10)
+	w.hookDown = false
+	w.Run(3 * time.Minute)
+	if n := w.episodes(); n != 3*30 {
+		t.Errorf("%d of %d episodes came", n, 3*30)
+	}
+}
+
+func TestANewOwnerWaitsForShelvedPagesWhileTheStoreCannotTakeThem(t *testing.T) {
+	w, _, want := overflow(t, func(*host) {})
+	w.hookDown, w.storeAway, w.storeFull = false, false, true
+	w.startOwner()
+	w.Run(10 * time.Minute)
+	w.storeFull = false
+	w.Run(3 * time.Minute)
+	if n := w.episodes(); n != want || len(w.notices()) > 0 {
+		t.Errorf("%d of %d episodes came, with %v", n, want, w.notices())
+	}
+}
+
 func TestWhatNoDiskHasRoomForIsCounted(t *testing.T) {
 	w, _, want := overflow(t, func(owner *host) { owner.shelf.Before = func(string, string) error { return errors.New("it is full") } })
 	w.hookDown = false
