@@ -27,6 +27,8 @@ type parser struct {
 type seenQuery struct {
 	id   string
 	last resume.Position // of the newest answer that was passed on
+	// caughtUpOn is the number of the last link without positions that had a new answer. From then on its gateway knows the position too.
+	caughtUpOn int
 
 	constant   []byte // the JSON of the area, generation and epsilon, if known
 	area       api.Area

@@ -70,6 +70,7 @@ type Subscription struct {
 
 	at       int // the gateway in use
 	link     *link
+	links    int // how many it has had, with this one
 	silence  time.Duration
 	probedAt time.Time // when the other gateways were last tried, because this one is isolated
 
@@ -160,12 +161,13 @@ func (s *Subscription) read(a *api.Answer) (fresh bool, err error) {
 // isNew moves a query's position past one of its answers, and reports whether the caller has yet to have that.
 func (s *Subscription) isNew(q *seenQuery, a *api.Answer) bool {
 	switch {
-	case s.link.positioned:
+	case s.link.positioned || q.caughtUpOn == s.links:
 		return q.last.Advance(a)
-	case q.last.EndMS == 0 && !resume.Trim(a, s.options.AfterMSOf[q.id]):
+	case q.last.EndMS == 0 && !resume.Trim(a, s.options.AfterMSOf[q.id]), !q.last.AdvanceUnstated(a):
 		return false
 	}
-	return q.last.AdvanceUnstated(a)
+	q.caughtUpOn = s.links
+	return true
 }
 
 // leaveIsolated moves to a gateway that is not isolated. If all are, no gateway can do better, so it stays and takes the gaps.
@@ -332,7 +334,7 @@ func (s *Subscription) connect(gatewayURL string, limit time.Duration, unlessIso
 		return err
 	}
 	l.begin(reply, cmp.Or(len(s.options.Queries), maxPositions))
-	s.link, s.brief = l, false
+	s.link, s.links, s.brief = l, s.links+1, false
 	s.lastID = append(s.lastID[:0], reply.header.Get(api.StartHeader)...)
 	for s.client.options.API[s.at] != gatewayURL {
 		s.at = (s.at + 1) % len(s.client.options.API)

@@ -72,3 +72,36 @@ func TestASubscriptionOutlastsItsTokensLimitsAndAProxy(t *testing.T) {
 		}
 	}
 }
+
+func TestAStreamWithoutPositionsKeepsTheOrderItselfOnceItHasCaughtUp(t *testing.T) {
+	type window struct {
+		generation uint64
+		endMS      int64
+	}
+	// The second stream repeats a window, and then has another query under the id. The third begins with a change that was heard of late.
+	streams := [][]window{{{1, 4000}}, {{1, 4000}, {1, 5000}, {2, 3000}}, {{3, 3000}, {3, 6000}}}
+	var opened atomic.Int64
+	gateway := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var asked api.WatchRequest
+		json.NewDecoder(r.Body).Decode(&asked)
+		if len(asked.AfterMSOf) > 0 {
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+			return
+		}
+		for _, a := range streams[min(opened.Add(1)-1, 2)] {
+			fmt.Fprintf(w, "data: {\"query\":\"q\",\"status\":\"empty\",\"generation\":%d,\"end_ms\":%d}\n\n", a.generation, a.endMS)
+		}
+	}))
+	defer gateway.Close()
+	c, _ := New(Options{API: []string{gateway.URL}})
+	s, err := c.Watch(t.Context(), WatchOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	for _, want := range []window{{1, 4000}, {1, 5000}, {2, 3000}, {3, 6000}} {
+		if a, err := s.Next(); err != nil || (window{a.Generation, a.EndMS}) != want {
+			t.Fatalf("got %d at %d, and %v; want %v", a.Generation, a.EndMS, err, want)
+		}
+	}
+}

@@ -27,8 +27,15 @@ def test_a_batch_loses_the_rows_that_would_be_dropped_one_by_one(seed: int) -> N
                     "query": str(query), "generation": 5 if query % 4 else draw.choice([4, 5, 5, 6]), "status": "gap" if gap else "ok",
                     "end_ms": 1000 * end, "first_end_ms": 1000 * (end - 3) if gap else None, "reason": "relabelled" if gap and end % 2 else None,
                 })
-        got = together.advance(pa.RecordBatch.from_pylist(rows, WHOLE), stated).select(SCHEMA.names).to_pylist()
-        assert got == [row for row in rows if apart[row["query"]].advance(row, stated)]
+        if turn % 3 == 0:
+            together.begin_stream()
+            caught_up = set()
+        got, wanted = together.advance(pa.RecordBatch.from_pylist(rows, WHOLE), stated).select(SCHEMA.names).to_pylist(), []
+        for row in rows:
+            if apart[row["query"]].advance(row, stated or row["query"] in caught_up):
+                caught_up.add(row["query"])
+                wanted.append(row)
+        assert got == wanted
         assert together.last_windows() == {query: position.last for query, position in apart.items()}
 
 

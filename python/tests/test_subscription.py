@@ -83,3 +83,19 @@ def test_a_window_that_was_cut_short_goes_on_in_the_next_generation() -> None:
     window = {"status": "ok", "end_ms": 5000, "network_version": "v"}
     rows = [window | {"generation": generation, "rows_left": left} for generation, left in [(1, 2), (2, 2), (2, 1), (2, 0)]]
     assert [position.is_new(row, True) for row in rows] == [True, False, True, True]
+
+
+def test_a_stream_without_positions_keeps_the_order_itself_once_it_has_caught_up() -> None:
+    # The second stream repeats a window, and then has another query under the id. The third begins with a change that was heard of late.
+    streams = iter([[(1, 4000)], [(1, 4000), (1, 5000), (2, 3000)], [(3, 3000), (3, 6000)]])
+
+    def serve(request: httpx.Request) -> httpx.Response:
+        if json.loads(request.content)["after_ms_of"]:
+            return httpx.Response(413)
+        same = {"query": "q", "status": "gap", "reason": "", "start_ms": 0, "epsilon": 0, "area": {"digest": "0", "bbox": [0] * 4}}
+        gaps = [same | {"generation": generation, "first_end_ms": end, "end_ms": end} for generation, end in next(streams)]
+        return httpx.Response(200, headers={"Gridline-Start": "1"}, text="".join(f"data: {json.dumps(gap)}\n\n" for gap in gaps))
+
+    gateways = Gateways(["http://first"], None, None, 10)
+    gateways.http_for_stream = lambda: httpx.Client(transport=httpx.MockTransport(serve))
+    assert [answer.end.timestamp() for answer in Subscription(gateways, ["q"], None, 4, 1)] == [4, 5, 3, 6]

@@ -35,7 +35,8 @@ type Position struct {
 func (p *Position) Advance(a *api.Answer) bool { return p.advance(a, true) }
 
 // AdvanceUnstated is Advance for a stream whose gateway was not told the position. Such a gateway may repeat windows in any generation,
-// so every other generation goes on after all the windows that have been read under the id.
+// so every other generation goes on after all the windows that have been read under the id. That holds until the stream has had
+// a new answer under it. The gateway then knows the position, and Advance applies.
 func (p *Position) AdvanceUnstated(a *api.Answer) bool { return p.advance(a, false) }
 
 // Trim reports whether an answer has a window that ends after a time, and cuts the others from a gap.

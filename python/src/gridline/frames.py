@@ -27,6 +27,10 @@ class _Positions:
         self._places: dict[str, int] = defaultdict(itertools.count().__next__)
         self._generation, self._first_ms, self._last_ms = np.zeros((3, 0), np.int64)
         self._changed: dict[int, Position] = {}  # by place; their generation in the array is -1
+        self._caught_up = np.zeros(0, np.bool_)  # by place: this stream has had a new answer, so its gateway knows the position
+
+    def begin_stream(self) -> None:
+        self._caught_up[:] = False
 
     def last_windows(self) -> dict[str, tuple[int, int]] | None:
         if len(self._places) > MAX_POSITIONS:
@@ -46,13 +50,16 @@ class _Positions:
     def _advance_segments(self, run: pa.RecordBatch, stated: bool) -> pa.RecordBatch:
         """Takes some segments' answers to one window, or their gaps."""
         last = run.select(["query", "generation", "status", "end_ms", "first_end_ms", "network_version", "rows_left"])[-1:].to_pylist()[0]
-        position = self._position(int(self._find([last["query"]], np.array([last["generation"]]))[0]))
-        if not position.advance(last, stated):
+        place = int(self._find([last["query"]], np.array([last["generation"]]))[0])
+        position = self._position(place)
+        if not position.advance(last, stated or bool(self._caught_up[place])):
             return run[:0]
         read_ms = position.advance_rows(run["rows_left"].to_numpy().astype(np.int64), last["end_ms"])
         if run["first_end_ms"].null_count < run.num_rows:
             run = _with_first_ends(run, np.maximum(last["first_end_ms"] or last["end_ms"], read_ms + 1000))
-        return run if (new := read_ms < last["end_ms"]).all() else run.filter(new)
+        new = read_ms < last["end_ms"]
+        self._caught_up[place] |= new.any()
+        return run if new.all() else run.filter(new)
 
     def _advance_queries(self, batch: pa.RecordBatch, stated: bool) -> pa.RecordBatch:
         generation, end_ms = batch["generation"].to_numpy().astype(np.int64), batch["end_ms"].to_numpy()
@@ -64,9 +71,12 @@ class _Positions:
         changed = np.isin(places, places[~same])
         for row in np.flatnonzero(changed):
             answer = {"generation": int(generation[row]), "end_ms": int(end_ms[row]), "status": "gap", "first_end_ms": given_ms[row]}
-            new[row] = self._position(int(places[row])).advance(answer, stated)
+            place = int(places[row])
+            new[row] = self._position(place).advance(answer, stated or bool(self._caught_up[place]))
+            self._caught_up[place] |= new[row]
             first_end_ms[row] = answer["first_end_ms"]
         plain = new & ~changed
+        self._caught_up[places[plain]] = True
         np.minimum.at(self._first_ms, places[plain], end_ms[plain])
         np.maximum.at(self._last_ms, places[plain], end_ms[plain])
         batch = _with_first_ends(batch, first_end_ms)
@@ -79,6 +89,7 @@ class _Positions:
         if (room := len(self._places)) > len(self._generation):
             self._generation, self._last_ms = np.pad(self._generation, (0, room)), np.pad(self._last_ms, (0, room))
             self._first_ms = np.pad(self._first_ms, (0, room), constant_values=_NEVER)
+            self._caught_up = np.pad(self._caught_up, (0, room))
         added, rows = np.unique(places[places >= known], return_index=True)
         self._generation[added] = generation[places >= known][rows]
         return places
@@ -138,6 +149,7 @@ class FrameSubscription(Stream[pd.DataFrame]):
 
     def _decode(self, response: httpx.Response) -> Iterator[pd.DataFrame | None]:
         body, encoding = _Body(response), response.headers.get("Content-Encoding")
+        self._positions.begin_stream()
         try:
             reader = pa.ipc.open_stream(pa.CompressedInputStream(body, encoding) if encoding else io.BufferedReader(body))
             for batch, mark in reader.iter_batches_with_custom_metadata():

@@ -219,13 +219,15 @@ class Subscription(Stream[Answer]):
 
     def _decode(self, response: httpx.Response) -> Iterator[Answer | None]:
         event_id = self._request["last_event_id"]
+        caught_up: set[str] = set()  # the queries that have had a new answer in this stream, so that its gateway knows their positions
         for line in _lines(response):
             if line.startswith(b"id: "):
                 event_id = line[4:].decode()
             elif line.startswith(b"data: "):
                 answer = json.loads(line[6:])
                 self._request["last_event_id"] = event_id
-                if self._positions[answer["query"]].is_new(answer, self._positioned):
+                if self._positions[answer["query"]].is_new(answer, self._positioned or answer["query"] in caught_up):
+                    caught_up.add(answer["query"])
                     yield Answer.from_json(answer)
             elif line == b": isolated":
                 yield None
