@@ -99,7 +99,9 @@ type pageAccess struct {
 }
 
 // hasNoRoom reports whether neither place takes pages.
-func (r *Ruler) hasNoRoom() bool { return r.shared.writes.fails && (!r.hasShelf() || r.own.writes.fails) }
+func (r *Ruler) hasNoRoom() bool {
+	return r.shared.writes.fails && (!r.hasShelf() || r.own.writes.fails)
+}
 
 // hasShelf reports whether pages may be shelved. An owner of the first cluster version would take them for lost.
 func (r *Ruler) hasShelf() bool { return r.Shelf != nil && r.seen.version >= version.Second }
