@@ -125,8 +125,9 @@ func isWitness(m *nodes.Member) bool { return m.Role == view.Merger || m.Role ==
 // an earlier process under the leader's name, the store may be an old copy. New revisions would then take the numbers of lost
 // revisions, which would hide the loss from the next leader, and put nodes ahead of the right store.
 func (l *leader) awaitsWitnesses(now node.Now) bool {
+	isListedStation := func(m *nodes.Member) bool { return m.Role == view.Station && m.Listed } // No other station's word counts.
 	return now.Mono-l.registry.Started < limits.NodeTimeout && l.state.View.Nodes[l.config.Self.Name].Run != l.config.Self.Run &&
-		l.state.Bootstrapped() && (len(l.alarm.assent) == 0 ||
+		l.state.Bootstrapped() && (len(l.alarm.assent) == 0 && slices.ContainsFunc(l.registry.All, isListedStation) ||
 		slices.ContainsFunc(l.registry.Central, func(m *nodes.Member) bool { return isWitness(m) && m.Listed && !l.alarm.heard[m.Name] }))
 }
 
