@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/mockserver"
 )
@@ -77,7 +79,7 @@ func TestAnAlertFromThePageCallsItsWebhookAndItsFormMisleadsNobody(t *testing.T)
 	v.sees("#alert-dialog .problem", "^“place” has been removed meanwhile")
 }
 
-func TestThePageSaysThatABottlenecksAlertHasNoData(t *testing.T) {
+func TestAlertsSayWhereTheyHaveNoDataAndLeaveRoomForTheList(t *testing.T) {
 	t.Parallel()
 	v := startPlaceTest(t, harness.City(3), "UTC")
 	for matches, want := range map[string]string{"normal: 0": "^warn No data; last triggered at 1$", "normal: 9": "^bad Triggered at 1; no data at 230$"} {
@@ -86,5 +88,14 @@ func TestThePageSaysThatABottlenecksAlertHasNoData(t *testing.T) {
 			(document.querySelector("output#told") ?? document.querySelector("aside").appendChild(Object.assign(document.createElement("output"), {id: "told"}))).textContent = tone + " " + text;
 		})`)
 		v.sees("#told", want)
+	}
+	v.run(`document.querySelector("#told").remove()`)
+	for _, id := range []string{"a", "b", "c"} {
+		v.cluster.Command("alert add " + id + " -l road=primary --below-share-of-limit 60").MustSucceed(t)
+	}
+	v.do(chromedp.EmulateViewport(1366, 650))
+	v.sees("#alert-list", "(No data.*){3}")
+	if v.run(`document.querySelector("#queries").clientHeight > 200`) != "true" {
+		t.Error("in a low window, the list of places has no room")
 	}
 }

@@ -25,6 +25,12 @@ func (v pageTest) planATrip() {
 		v.t.Errorf("the address is %s", address)
 	}
 
+	v.run(`location.hash = "search=nowhere&vehicles=bus&" + location.hash.slice(1)`)
+	v.sees("#travel-time", "The choice of vehicles changes only the map")
+	if v.run(`import("./page/finder.js").then(({narrowed}) => narrowed({value: {queries: [{classes: ["bus"]}]}}).length)`) != "1" {
+		v.t.Error("a search that was left in the Live tab filters this map")
+	}
+
 	v.fill("#trip [name=destination]", "<b>Pier")
 	v.click("#trip .primary")
 	v.sees("#travel-time .problem", `no street or segment "<b>Pier"`)

@@ -18,4 +18,4 @@ Fixed. Misleading displays.
 | For a minute after a put, a new street "did not exist" for a travel time. | It has `no_data`. |
 | In a low window, alerts left no room for the search's results, and the demo's box covered the legend. | The column scrolls, and the box moves aside. |
 
-**Tests.** `TestThePageSaysThatABottlenecksAlertHasNoData` and `TestATrafficEngineerCanUseThePage` in cmd/gridline, and `TestASegmentsNameIsAnEnd` in internal/roads/travel. The search, the note and the low window have none.
+**Tests.** `TestAlertsSayWhereTheyHaveNoDataAndLeaveRoomForTheList` and `TestATrafficEngineerCanUseThePage` in cmd/gridline, and `TestASegmentsNameIsAnEnd` in internal/roads/travel. The demo's box has none. The test also saw a street's figures cut off on a phone, which did not show again for a drawn place at 390 pixels.

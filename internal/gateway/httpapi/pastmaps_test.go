@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/keyed"
 	"github.com/gridline/gridline/internal/roads/tally"
@@ -85,5 +86,17 @@ func TestASplitLeavesThePastOfRoutesAndBottlenecksAsItWas(t *testing.T) {
 	r.getJSON("/v1/queries/roads/bottlenecks?"+period, &list)
 	if len(list.Bottlenecks) != 1 || list.Bottlenecks[0].Head != "m500to1000-northbound" || list.Bottlenecks[0].LengthM != 1000 {
 		t.Errorf("got %+v", list)
+	}
+}
+
+func TestAllSegmentsOfAPeriodAreThoseOfItsMap(t *testing.T) {
+	known.Bug(t, "past-lists-have-todays-segments")
+	r := newHarness(t, 1)
+	period := r.storeTraffic(r.addNetworkOf(motorwayOf(25, 0, 500, 1000)), 0, 500)
+	r.editTown(motorwayOf(25, 0, 500, 750, 1000))
+	var past struct{ Answers []api.Answer }
+	r.getJSON("/v1/queries/roads/history?"+period, &past)
+	if !slices.ContainsFunc(past.Answers, func(a api.Answer) bool { return a.Segment == "m500to1000-northbound" }) {
+		t.Errorf("got %+v", past.Answers)
 	}
 }
