@@ -60,7 +60,7 @@ func (im *Importer) load(start int64) (*bin, error) {
 		if !im.hasHeadings { // They are in radians, if there are any.
 			track.SetHeading(&b.readings[i], reading.NoHeading)
 		}
-		b.traits = appendTraits(b.traits, &b.readings[i], im.ThinTo == 0)
+		b.traits = appendTraits(b.traits, &b.readings[i], b.fingerprints[i], im.ThinTo == 0)
 	}
 	return b, errors.Join(err, failure)
 }

@@ -296,6 +296,21 @@ func TestACorrectedClassIsNeverTakenForARepeat(t *testing.T) {
 	c.want(t, map[string]string{"buses": "0 0 0"})
 }
 
+func TestNoCorrectedTagPassesForTheOldOne(t *testing.T) {
+	c, all := newCluster(t), drive(1, 0, 300, 5)
+	tagged := func(rows []row, tag string) string {
+		header, rest, _ := strings.Cut(fileOf(rows), "\n")
+		return header + ",tag\n" + strings.ReplaceAll(rest, "\n", ","+tag+"\n")
+	}
+	must(0, c.run(nil, tagged(all, "acme")).err)
+	for i := range 512 {
+		tag := fmt.Sprint("fleet", i)
+		if err := c.run(func(im *Importer) { im.Additional = true }, tagged(all[:10], tag)).err; err == nil || !strings.Contains(err.Error(), "class or tag") {
+			t.Fatalf("a correction of a part of a bin to %s gives: %v", tag, err)
+		}
+	}
+}
+
 func TestFilesWithoutAClassReplaceTheBusesOfTheirTimeToo(t *testing.T) {
 	c, all := newCluster(t), drive(1, 0, 600, 5)
 	c.take(nil, all)

@@ -83,11 +83,11 @@ func fingerprintsIn(b []byte) fingerprints {
 }
 
 // A reading's traits are what its fingerprint leaves out: a byte that is a hash of its class and tag, and one that is a hash of its heading,
-// or 0 if it states none. They are stored too.
+// or 0 if it states none. They are stored too. The first hash includes the fingerprint, or else one tag in 256 would pass for another in every row.
 const traitBytes = 2
 
 // appendTraits leaves the heading out unless it is as the file states it, since one that is filled in depends on the file's other rows.
-func appendTraits(traits []byte, r *reading.Reading, headingIsStated bool) []byte {
+func appendTraits(traits []byte, r *reading.Reading, f fingerprint, headingIsStated bool) []byte {
 	class, heading := r.Attributes.Class(), byte(0)
 	if class == unknownClass {
 		class = reading.Other
@@ -95,7 +95,11 @@ func appendTraits(traits []byte, r *reading.Reading, headingIsStated bool) []byt
 	if headingIsStated && r.Attributes.Heading() != reading.NoHeading {
 		heading = byte(1 + r.Attributes.Heading()%255)
 	}
-	return append(traits, byte(xxhash.Sum64(binary.LittleEndian.AppendUint64([]byte{byte(class)}, uint64(r.Tag)))), heading)
+	var hashed [17]byte
+	binary.LittleEndian.PutUint64(hashed[:], uint64(f))
+	binary.LittleEndian.PutUint64(hashed[8:], uint64(r.Tag))
+	hashed[16] = byte(class)
+	return append(traits, byte(xxhash.Sum64(hashed[:])), heading)
 }
 
 // withOtherTraits returns how many fingerprints both lists have, but with traits that differ. It is 0 if the old ones' are not known.
