@@ -10,6 +10,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
@@ -66,6 +67,7 @@ type Destination struct {
 	Bin        reading.Second
 	Retained   reading.Second // the cluster can still record the bins from this second on
 	ImportedMS int64
+	Version    version.Cluster
 	Token      string // empty for the root, which may make any number of files
 }
 
@@ -95,8 +97,10 @@ func ImportResult(recorded []Bin) api.ImportResult {
 // since nothing shows whether a lesser import has the same vehicles as that bin.
 func (h *History) unrecorded(ctx context.Context, bins []Bin, d *Destination, whole bool) (wanted, recorded []Bin, err error) {
 	firstBins, inStore := map[uint64]reading.Second{}, map[key]*recordedBin{}
+	mayReplace := map[uint64]bool{}
 	for _, q := range d.Queries {
 		firstBins[q.HistoryKey()] = q.FirstBin(d.Bin)
+		mayReplace[q.HistoryKey()] = q.Network == "" || d.Version >= version.Second // An earlier compactor drops segments that replace recorded ones.
 	}
 	from, to := reading.Second(math.MaxInt64), reading.Second(0)
 	for i := range bins {
@@ -120,7 +124,7 @@ func (h *History) unrecorded(ctx context.Context, bins []Bin, d *Destination, wh
 	for _, b := range bins {
 		r := inStore[b.key()]
 		begun := r != nil && r.has(0)
-		free := !begun || r.replaced || whole && r.yieldsTo(&b, d.Retained)
+		free := !begun || r.replaced || whole && mayReplace[b.Generation] && r.yieldsTo(&b, d.Retained)
 		if !free || b.Start() >= max(firstBins[b.Generation], d.Retained) {
 			recorded = append(recorded, b)
 			continue

@@ -48,7 +48,7 @@ type segmentHeader struct {
 	Weight  reading.Weight `cbor:"3,keyasint"`
 	Chunks  int            `cbor:"4,keyasint"`
 	Batches []segmentBatch `cbor:"5,keyasint"`
-	// Replacing lists the batches whose Replaces is set, by their places. 0.10.0 passes over it, and prefers the recorded bins.
+	// Replacing lists the batches whose Replaces is set, by their places. It is empty before version.Second.
 	Replacing []int `cbor:"6,keyasint,omitempty"`
 }
 

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/readfile"
 )
@@ -71,6 +73,7 @@ type cluster struct {
 	clock time.Duration // by which the gateway's is ahead
 	once  bool          // a batch that meets another is not made again
 
+	version  version.Cluster // if that is not the newest
 	firstMap *api.NetworkMap // of the network, if that is not networkMap
 
 	retention time.Duration
@@ -118,7 +121,7 @@ func (c *cluster) Manifests(ctx context.Context, r api.ManifestRequest) ([]api.M
 
 func (c *cluster) Import(ctx context.Context, b *api.Batch) (api.ImportResult, error) {
 	now := time.Now().Add(c.clock).UnixMilli()
-	recorded, _, err := c.ImportBatch(ctx, b, &history.Destination{Queries: c.find(b.Queries), Bin: 300, Retained: reading.SecondOf(now - c.retention.Milliseconds()), ImportedMS: now})
+	recorded, _, err := c.ImportBatch(ctx, b, &history.Destination{Queries: c.find(b.Queries), Bin: 300, Retained: reading.SecondOf(now - c.retention.Milliseconds()), ImportedMS: now, Version: cmp.Or(c.version, version.Program.Newest)})
 	if errors.Is(err, history.ErrChanged) && !c.once {
 		err = &api.Problem{Status: http.StatusPreconditionFailed}
 	} else if errors.Is(err, history.ErrTooLarge) {

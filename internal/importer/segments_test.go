@@ -15,6 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/history/archive"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/version"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/keyed"
 	"github.com/gridline/gridline/internal/roads"
@@ -163,4 +164,13 @@ func TestAWholeImportRepairsASegmentsBinThatHasLostItsLateReadings(t *testing.T)
 	c.wantAsTheCorridor()
 	must(0, c.Compact(t.Context(), time.Now().Add(time.Hour), time.Time{}))
 	c.wantAsTheCorridor()
+}
+
+func TestNoImportReplacesARecordedSegmentWhileACompactorWouldUndoThat(t *testing.T) {
+	c := newNetworkCluster(t)
+	c.version = version.First
+	c.recordWithoutAdditions(20)
+	if o := c.take(covering(0, 5*time.Minute), drive(1, 0, 300, 5)); o.Recorded["roads"].Bins != 1 {
+		t.Errorf("the bin is replaced: %+v", o.Result)
+	}
 }

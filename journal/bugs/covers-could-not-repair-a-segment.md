@@ -10,6 +10,6 @@ Fixed. A broken promise.
 
 **Fix.** The same rule now judges both kinds, from the rows and counts that the files have. A file's header lists the batches that replace.
 
-**Cost.** The header has a new field, which 0.10.0 passes over. Until all gateways are upgraded, an old one still answers such a bin as `incomplete`, and its compaction undoes the repair. An import with `--covers` reads the recorded files of its time.
+**Cost.** The header has a new field, which 0.10.0 passes over. An independent test of the fix saw an old gateway answer such a bin as `incomplete`, and its compaction would undo the repair. So the repair waits for the cluster's version to be raised. An import with `--covers` reads the recorded files of its time.
 
-**Test.** `TestAWholeImportRepairsASegmentsBinThatHasLostItsLateReadings` in internal/importer.
+**Tests.** `TestAWholeImportRepairsASegmentsBinThatHasLostItsLateReadings` and `TestNoImportReplacesARecordedSegmentWhileACompactorWouldUndoThat` in internal/importer.

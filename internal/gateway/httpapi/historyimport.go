@@ -124,7 +124,7 @@ func (h *historyHandlers) destinationOf(ctx context.Context, named []api.BatchQu
 	}
 	d := &destination{days: c.HistoryDays, Destination: history.Destination{
 		Bin: reading.Second(c.HistoryBinS), Retained: min(c.Schedule.Retained(reading.SecondOf(millis)), cluster.HistoryHold()),
-		ImportedMS: max(millis, history.BeforeAllImports+1), Token: access.PrincipalOf(ctx).Name,
+		ImportedMS: max(millis, history.BeforeAllImports+1), Version: cluster.Version, Token: access.PrincipalOf(ctx).Name,
 	}}
 	d.cluster, d.archive = cluster, &archive.Archive{Store: succession.Through(h.Store, &cluster), Cluster: cluster.ID, City: c, Log: h.Log}
 	if len(named) == 0 {
