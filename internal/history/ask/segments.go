@@ -27,6 +27,8 @@ import (
 type SegmentFiller struct {
 	regions map[string]*tally.Region // by version
 	done    progress                 // the seconds of arrival before which the backfills need nothing more
+	passed  progress                 // how far a backfill has gone on beyond a bin that waits for its readings, to which it returns at its end
+	waited  bool                     // the last fill has passed such a bin
 }
 
 // Backfill makes some of the old bins that the network queries among some ask for, and reports whether there may be more to do at once.
@@ -35,22 +37,33 @@ func (f *SegmentFiller) Backfill(ctx context.Context, s *Source, kept *history.H
 	var noRoom error
 	length := reading.Second(s.Archive.City.HistoryBinS)
 	for _, q := range queries {
-		from, end := max(q.BackfillFrom, s.oldestDay(), f.done[q.HistoryKey()]), min(q.FirstBin(length), (s.Open-1)/length*length)
-		if q.Network == "" || from >= end || err != nil {
+		key := q.HistoryKey()
+		from, end := max(q.BackfillFrom, s.oldestDay(), f.done[key], f.passed[key]), min(q.FirstBin(length), (s.Open-1)/length*length)
+		if q.Network == "" || err != nil {
+			continue
+		} else if from >= end {
+			delete(f.passed, key)
 			continue
 		}
-		var done reading.Second
+		var next reading.Second
 		err = s.withRaises(func() (err error) {
-			done, err = f.fill(ctx, s, kept, q, view.NoHold, from, min(end, from/day*day+day))
+			next, err = f.fill(ctx, s, kept, q, view.NoHold, from, min(end, from/day*day+day))
 			return err
 		})
 		if errors.Is(err, errNoRoom) {
 			noRoom, err = err, nil
 		}
 		if f.done == nil {
-			f.done = progress{}
+			f.done, f.passed = progress{}, progress{}
 		}
-		more, f.done[q.HistoryKey()] = more || done > from, done
+		switch {
+		case !f.waited && f.passed[key] == 0:
+			more, f.done[key] = more || next > from, next
+		case next < end:
+			more, f.passed[key] = more || next > from, next
+		default:
+			delete(f.passed, key)
+		}
 	}
 	if !more {
 		f.regions = nil
@@ -87,12 +100,13 @@ func (s *Source) mendSegments(ctx context.Context, kept *history.History, querie
 }
 
 // fill makes the earliest bins of arrival between from and to that the store lacks, as many as
-// it can at once. It returns the second before which no bin is left to make. binsEnd is the end of the query's last bin.
+// it can at once. It returns the second before which no bin is left to make, except those that wait for their readings. binsEnd is the end of the query's last bin.
 func (f *SegmentFiller) fill(ctx context.Context, s *Source, kept *history.History, q *view.Query, binsEnd, from, to reading.Second) (done reading.Second, _ error) {
 	// The bins of segmentsAtOnce segments take about 100 MB.
 	const segmentsAtOnce = 500_000
 	c, network, key := s.Archive.City, s.Networks[q.Network], q.HistoryKey()
 	length := reading.Second(c.HistoryBinS)
+	f.waited = false
 	stored, err := kept.StoredSegments(ctx, from, to, length)
 	for err == nil && from < to && stored.Has(key, from, history.Everywhere) {
 		from += length
@@ -138,7 +152,7 @@ func (f *SegmentFiller) fill(ctx context.Context, s *Source, kept *history.Histo
 		}
 		switch {
 		case !whole && from+length > s.Cluster.Archive.Before: // The rest may yet come.
-			return from, nil
+			f.waited = true
 		case stored.Has(key, from, history.Everywhere) || !whole && stored.HasSome(key, from, history.Everywhere):
 		default:
 			if err := writeSegments(ctx, kept, q, history.NewSegmentBinner(c, q, from, importedMS, spans), whole && from < binsEnd); err != nil {

@@ -213,3 +213,27 @@ func TestABackfillIndexesNoMapThatDoesNotFitAndGoesOnWithTheOthers(t *testing.T)
 		t.Errorf("the other network's segments lack %v", lacking)
 	}
 }
+
+func TestASegmentsBinThatWaitsHoldsUpNoLaterBin(t *testing.T) {
+	w, q := newNetworkWorld(t), networkQuery()
+	waiting := w.Cluster.Archive.Before - monday
+	q.BackfillFrom, q.Created = monday+waiting-bin, w.Open.Millis()
+	var filler SegmentFiller
+	backfill := func() {
+		for more := true; more; {
+			var err error
+			more, err = filler.Backfill(t.Context(), w.Source, w.kept(), []*view.Query{q})
+			w.must(err)
+		}
+	}
+	w.Mergers = mergersInDoubt{w.world}
+	backfill()
+	if lacking := w.checkSegments(q, waiting+bin, waiting+2*bin); len(lacking) > 0 {
+		t.Errorf("after the bin that waits, segments lack %v", lacking)
+	}
+	w.Mergers = w.world
+	backfill()
+	if lacking := w.checkSegments(q, waiting-bin, waiting+2*bin); len(lacking) > 0 {
+		t.Errorf("segments lack %v", lacking)
+	}
+}
