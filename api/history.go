@@ -79,6 +79,7 @@ type Continuation struct {
 	Cluster   string           `json:"cluster" pattern:"^[A-Za-z0-9][A-Za-z0-9_-]*$" maxLength:"100" doc:"The id of the other cluster, which names its folder. It may be this one's, for a query that was deleted or has got another id."`
 	MovedMS   int64            `json:"moved_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"Since when the senders have sent everything to this cluster. By default that is the time of the first request. This cluster's time up to then is incomplete."`
 	WrittenMS int64            `json:"written_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"Without moved_ms, the request is refused if the other cluster's bins end before this time."`
+	Waits     bool             `json:"waits,omitempty" doc:"The other cluster's status had history_waits. Without moved_ms, the request is then refused."`
 	Masks     []Mask           `json:"masks,omitempty" maxItems:"100000" doc:"The other cluster's. These, and those that it has stored, are set in this one for the time before it began."`
 	Queries   []ContinuedQuery `json:"queries,omitempty" maxItems:"10000"`
 	AsOfMS    int64            `json:"as_of_ms,omitempty" minimum:"0" maximum:"7258118400000" doc:"A query without a generation gets the bins of the one that had its id at this time."`

@@ -48,7 +48,8 @@ type ClusterStatus struct {
 	ClusterVersion int            `json:"cluster_version,omitempty" doc:"Whose formats the nodes write. Absent while no coordinator leads."`
 	TimeMS         int64          `json:"time_ms"` // by the median of the nodes' clocks
 	FirstMS        int64          `json:"first_ms"`
-	LastReadingMS  int64          `json:"last_reading_ms,omitempty" doc:"When a station last reported readings from senders to this leader. Absent if none has."`
+	LastReadingMS  int64          `json:"last_reading_ms,omitempty" doc:"When a station last reported readings from senders to this leader. If none has, when it began to lead."`
+	HistoryWaits   bool           `json:"history_waits,omitempty" doc:"History or the archive lacks seconds that an absent station may still bring."`
 	Queries        int            `json:"queries"`
 	Graces         []Grace        `json:"graces,omitempty"`
 	LateS          int            `json:"late_s"`

@@ -1237,8 +1237,13 @@ components:
           type:
             - array
             - "null"
+        history_waits:
+          description: History or the archive lacks seconds that an absent station may still bring.
+          type:
+            - boolean
+            - "null"
         last_reading_ms:
-          description: When a station last reported readings from senders to this leader. Absent if none has.
+          description: When a station last reported readings from senders to this leader. If none has, when it began to lead.
           format: int64
           type:
             - integer
@@ -1542,6 +1547,11 @@ components:
             - "null"
         replace:
           description: Also change a query whose own bins are older than the retention. Those are kept like a deleted query's.
+          type:
+            - boolean
+            - "null"
+        waits:
+          description: The other cluster's status had history_waits. Without moved_ms, the request is then refused.
           type:
             - boolean
             - "null"

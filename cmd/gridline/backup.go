@@ -37,6 +37,9 @@ func (c *backupCommand) Run(ctx context.Context, apiClient *client.Client) error
 	if until := b.RunUntil(); !until.IsZero() {
 		fmt.Fprintf(os.Stderr, "No readings are coming. Before a move, let the cluster run until %s, so that history has its last bin.\n", until.UTC().Format(time.RFC3339))
 	}
+	if b.HistoryWaits {
+		fmt.Fprintln(os.Stderr, "History waits for readings of an absent station. Before a move, do what \"gridline status\" says, and take another backup.")
+	}
 	if c.File == "-" {
 		return b.Write(os.Stdout)
 	}

@@ -54,6 +54,8 @@ type Backup struct {
 	Histories []History `json:"histories,omitempty"` // in order of generation; none in a backup of 0.7.0
 	// WrittenMS is how far the cluster's history must be written before another cluster takes it over.
 	WrittenMS int64 `json:"written_ms,omitempty"`
+	// HistoryWaits says that history had a hole which an absent station could still fill.
+	HistoryWaits bool `json:"history_waits,omitempty"`
 
 	LateS         int   `json:"late_s,omitempty"`          // the running cluster's, which may have been raised above its city file's
 	LaterGracesMS []int `json:"later_graces_ms,omitempty"` // what backups before 0.10.0 have in place of LateS
@@ -101,6 +103,7 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 		return nil, err
 	}
 	b.WrittenMS = mustBeWritten(&status.ClusterStatus, list.Queries, reading.Second(city.HistoryBinS)).Millis()
+	b.HistoryWaits = status.HistoryWaits && (b.WrittenMS != 0 || city.ArchiveDays > 0)
 	networks := newFolder()
 	if err := cmp.Or(networks.listNetworks(ctx, apiClient), networks.FetchMaps(ctx, apiClient)); err != nil {
 		return nil, err

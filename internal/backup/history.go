@@ -132,7 +132,7 @@ func (a *restorer) takeOver(ctx context.Context) error {
 	if same, err := a.sameCluster(ctx); err != nil || same {
 		return err
 	}
-	done, err := a.client.ContinueHistory(ctx, api.Continuation{Cluster: a.Cluster, MovedMS: a.MovedMS, WrittenMS: a.WrittenMS, Masks: a.Masks})
+	done, err := a.client.ContinueHistory(ctx, api.Continuation{Cluster: a.Cluster, MovedMS: a.MovedMS, WrittenMS: a.WrittenMS, Waits: a.HistoryWaits, Masks: a.Masks})
 	a.result.History.Folders, a.result.History.Move = done.Folders, done.Move
 	for _, note := range done.Notes {
 		a.note("%s", note)

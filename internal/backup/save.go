@@ -57,7 +57,7 @@ type outline struct {
 func outlineOf(text []byte) *outline {
 	var o outline
 	_, _ = json.Unmarshal(text, &o), json.Unmarshal(text, &o.members)
-	for _, name := range []string{"taken", "written_ms", "audit", "audit_cut_short"} {
+	for _, name := range []string{"taken", "written_ms", "history_waits", "audit", "audit_cut_short"} {
 		delete(o.members, name)
 	}
 	return &o

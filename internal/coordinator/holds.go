@@ -167,6 +167,14 @@ func moveLead(v *view.View, lead *view.Lead, all, to reading.Second, reports []w
 	return true
 }
 
+// awaitReadings reports whether mergers say that history or the archive waits for readings which are out of reach.
+func (lm *layoutManager) awaitReadings() bool {
+	_, ofHistory := lm.written(func(p *wire.Written) reading.Second { return p.OthersRecorded })
+	_, ofArchive := lm.written(func(p *wire.Written) reading.Second { return p.OthersArchived })
+	return slices.ContainsFunc(ofHistory, func(p wire.Written) bool { return len(p.Unrecorded) > 0 }) ||
+		slices.ContainsFunc(ofArchive, func(p wire.Written) bool { return len(p.Waiting) > 0 })
+}
+
 // written returns the second before which history or the archive, as measure chooses, is written in every territory of some
 // layout. For each territory the further of its mergers counts, and the layout that has got furthest is used. reports has those
 // mergers' reports.

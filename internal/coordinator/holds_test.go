@@ -88,3 +88,29 @@ func TestBinsThatAreGivenUpGetAnAuditEntryWithTheCommitThatReleasesTheirFrames(t
 		}
 	}
 }
+
+func TestTheStatusSaysWhileHistoryOrTheArchiveWaitsForAStation(t *testing.T) {
+	w, _ := runWithoutArchive(t)
+	hold, homes := w.view().Cluster.Recorded, []city.StationID{1}
+	for _, written := range []wire.Written{
+		{Recorded: hold, OthersRecorded: hold + 20, Unrecorded: homes},
+		{Archived: hold, OthersArchived: hold + 20, Waiting: homes},
+		{Recorded: hold + 20, OthersRecorded: hold + 20},
+	} {
+		w.hosts["merger-0"].role.written = written
+		w.Run(5 * time.Second)
+		if waits := w.expect(nil, control.Request{Status: true}).Status.HistoryWaits; waits != (len(written.Unrecorded)+len(written.Waiting) > 0) {
+			t.Errorf("after the report %+v, the status says %v", written, waits)
+		}
+	}
+}
+
+func TestANewLeaderTakesTheLastReadingToHaveComeAsItsTermBegan(t *testing.T) {
+	w, _ := runWithoutArchive(t)
+	before := w.Second().Millis()
+	w.elect(coordinatorNames[1])
+	w.Run(5 * time.Second)
+	if s := w.expect(nil, control.Request{Status: true}).Status; s.LastReadingMS < before-1000 || s.LastReadingMS > s.TimeMS-4000 {
+		t.Errorf("at %d, after an election at %d, it says %d", s.TimeMS, before, s.LastReadingMS)
+	}
+}

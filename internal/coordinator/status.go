@@ -42,9 +42,8 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 	s.Coordinators = l.config.coordinators()
 	s.Masks, s.MasksUnsure = control.MasksOf(v), v.Cluster.MasksUnsure != 0
 	s.Refusals = l.refusals(now)
-	if last := l.registry.LastReading; last != 0 {
-		s.LastReadingMS = s.TimeMS - (now.Mono - last).Milliseconds()
-	}
+	s.LastReadingMS = s.TimeMS - (now.Mono - l.registry.LastReading).Milliseconds()
+	s.HistoryWaits = l.epochs.AwaitsStation(now) || l.layouts.awaitReadings()
 	for _, source := range v.Cluster.Sources {
 		s.Sources = append(s.Sources, api.SourceStatus{Name: source.Name, Silent: source.Silent, Token: source.Token})
 	}

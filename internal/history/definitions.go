@@ -309,21 +309,26 @@ func (h *History) Defined(ctx context.Context) (map[uint64]bool, error) {
 
 // CountOtherwise takes some queries by the first generations of the histories that they are to continue. It returns the generations whose
 // stored definitions have another filter or network. Areas are not compared, since releases and cities may draw the same one differently.
-func (h *History) CountOtherwise(ctx context.Context, queries map[uint64]*view.Query) (other map[uint64]bool, _ error) {
-	generations := slices.Sorted(maps.Keys(queries))
-	err := h.withIndex(ctx, generations, true, func(x *index) error {
-		other = map[uint64]bool{}
+func (h *History) CountOtherwise(ctx context.Context, queries map[uint64]*view.Query) (map[uint64]bool, error) {
+	other := map[uint64]bool{}
+	return other, h.EachRow(ctx, slices.Sorted(maps.Keys(queries)), func(first uint64, row *view.Query) {
+		q := queries[first]
+		other[first] = row.Filter != q.Filter || row.Network != q.Network || row.Against != q.Against || (row.Course == nil) != (q.Course == nil)
+	})
+}
+
+// EachRow visits the stored row of the last query that had each of some histories, if there is a sound one. Their first generations
+// must be in order. A row may be visited twice.
+func (h *History) EachRow(ctx context.Context, generations []uint64, visit func(first uint64, row *view.Query)) error {
+	return h.withIndex(ctx, generations, true, func(x *index) error {
 		for _, first := range generations {
-			q, d := queries[first], x.of(first)
-			row, err := h.readRow(ctx, d)
-			if row != nil {
-				other[first] = row.Filter != q.Filter || row.Network != q.Network || row.Against != q.Against || (row.Course == nil) != (q.Course == nil)
-			}
+			row, err := h.readRow(ctx, x.of(first))
 			if err != nil {
 				return err
+			} else if row != nil {
+				visit(first, row)
 			}
 		}
 		return nil
 	})
-	return other, err
 }

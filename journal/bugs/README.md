@@ -19,6 +19,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [After a snapshot from before a raise of `late_s`, the archive could not be read](a-snapshot-left-the-archive-unreadable.md)
 - [After a snapshot was put back, the hourly backup replaced the one that was to be restored](a-backup-replaced-a-later-one.md)
 - [A move cut history short, in silence](a-move-cut-history-short.md)
+- [A move passed over bins that waited, or that a new leader knew nothing of](a-move-passed-over-bins-that-waited.md)
+- [A query that was restored twice lost bins from before the first restore](a-second-restore-forgot-the-first.md)
 - [A late restore recorded nothing between the move and itself](a-late-restore-recorded-nothing-since-the-move.md)
 - [An old removal erased a restored query's new history](an-old-removal-erased-a-restored-querys-history.md)
 - [A move with a copy of the old cluster's folder left the old maps behind](a-move-left-the-old-maps-behind.md)
@@ -552,6 +554,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [While the archive waits for one group, all stations keep their frames](one-group-makes-all-stations-keep-their-frames.md)
 - [One cut-off member of an outside etcd left no leader](one-member-of-an-outside-etcd-stopped-all.md)
 - [A backfill that waited for a dead group stopped all others](one-waiting-backfill-stopped-the-others.md)
+- [A bin that waited stopped a network's backfill](a-waiting-bin-stopped-a-networks-backfill.md)
 - [A few readings with a wrong date kept the Python sender from recovering after an outage](python-resent-a-wrong-date-for-ever.md)
 - [A station that had lost its seats for lagging did not get them back](seats-that-were-lost-for-lagging-never-came-back.md)
 

@@ -13,6 +13,6 @@ A restore refuses a folder that ends sooner, or that the new cluster's first gra
 
 The first version also refused a young cluster that had only imported bins, which a long test showed. Nothing is demanded before some query has had a bin.
 
-**Cost.** Such a restore needs `--moved`, or another start of both clusters. Backups of 0.10.0 state nothing. The check goes by the newest bin, so it does not see some queries' bins that wait for an absent station, which only the status reports.
+**Cost.** Such a restore needs `--moved`, or another start of both clusters. Backups of 0.10.0 state nothing. [Two more ways](a-move-passed-over-bins-that-waited.md) were found later.
 
 **Tests.** `TestAHistoryThatWouldBeCutShortIsRefusedUntilTheOperatorGivesUpTheRest`, `TestABackupSaysHowFarHistoryMustBeWrittenForAMove`.

@@ -234,6 +234,22 @@ func (m *Manager) InDoubt() (n int) {
 	return n
 }
 
+// AwaitsStation reports whether some seconds are in doubt while a member of their epoch is away, and has not been given up.
+func (m *Manager) AwaitsStation(now node.Now) bool {
+	isAway := func(p epoch.Process) bool {
+		member := m.Registry.ByID[p.Station]
+		return member != nil && !member.Banned && m.heard(now, p.Station) == nil
+	}
+	for _, g := range m.View.Groups {
+		for e := range g.Closing {
+			if !e.Lost && slices.ContainsFunc(e.Members, isAway) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Lost counts the unsettled epochs and old logs that waiting will not settle, since all their stations have replied.
 func (m *Manager) Lost(now node.Now) (n int) {
 	_, n = m.Upgrade.Count()

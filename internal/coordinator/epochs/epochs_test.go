@@ -193,6 +193,18 @@ func TestSecondsInDoubtAreSettledWhenAMemberReturns(t *testing.T) {
 	c.await(5*s, "the close", func() bool { return c.row(0).Epochs[1].Closed })
 }
 
+func TestTheStatusSaysThatHistoryWaitsUntilTheMembersOfAnEpochInDoubtReturn(t *testing.T) {
+	c := newCluster(t, 6)
+	gone := c.membersOf(0)[:2]
+	powerOff(gone...)
+	c.Run(30 * s)
+	if !c.status().HistoryWaits {
+		t.Error("it does not wait for two members of a group")
+	}
+	start(gone...)
+	c.await(10*s, "the end of the wait", func() bool { return !c.status().HistoryWaits })
+}
+
 func TestAfterAPowerCutAllGroupsGoOnAtOnce(t *testing.T) {
 	c := newCluster(t, 9)
 	powerOff(c.stations...)

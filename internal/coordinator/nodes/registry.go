@@ -117,7 +117,7 @@ type Registry struct {
 
 	LastArrival       time.Duration // when any node last became alive
 	LastMergerArrival time.Duration
-	LastReading       time.Duration // when a station last reported any from senders; 0 if none has in this term
+	LastReading       time.Duration // when a station last reported any from senders, or else when this term began
 	nextAdmit         time.Duration // no node is admitted before then
 	lastTick          time.Duration
 	MostAlive         bool // more than half the stations are alive
@@ -132,7 +132,7 @@ func NewRegistry(now node.Now, v *view.View, cityDigests []uint64, replaceAfter 
 		view: v, cityDigests: cityDigests, replaceAfter: replaceAfter,
 		ByName: map[string]*Member{}, ByID: map[city.StationID]*Member{},
 		joining: map[string]joinRequest{}, leads: map[city.StationID]city.StationID{},
-		Started: now.Mono, LastArrival: now.Mono, LastMergerArrival: now.Mono, lastTick: now.Mono,
+		Started: now.Mono, LastArrival: now.Mono, LastMergerArrival: now.Mono, LastReading: now.Mono, lastTick: now.Mono,
 	}
 }
 

@@ -53,7 +53,7 @@ func (h *historyHandlers) takeoverOf(ctx context.Context, r *api.Continuation) (
 	} else if err := h.backend.catchUpToWrite(ctx); err != nil {
 		return nil, err
 	}
-	t := &succession.Takeover{Store: h.Store, Log: h.Log, Of: r.Cluster, Moved: reading.SecondOf(r.MovedMS), Written: reading.SecondOf(r.WrittenMS)}
+	t := &succession.Takeover{Store: h.Store, Log: h.Log, Of: r.Cluster, Moved: reading.SecondOf(r.MovedMS), Written: reading.SecondOf(r.WrittenMS), Waits: r.Waits}
 	err := h.backend.do(func(now node.Now) error {
 		t.Cluster, t.City, t.Now = h.backend.View().Cluster, h.backend.View().City, reading.SecondOf(h.backend.Millis(now))
 		return h.backend.Ready(now)
@@ -332,7 +332,13 @@ func historiesOf(ctx context.Context, kept *history.History, r *api.Continuation
 	for _, d := range deleted {
 		all[ids[d.FirstGeneration]] = view.Continuation{Key: d.FirstGeneration, Since: d.CreatedMS}
 	}
-	return all, err
+	if err != nil || len(deleted) == 0 {
+		return all, err
+	}
+	// A query that had itself been restored recorded from before its creation.
+	return all, kept.EachRow(ctx, slices.Sorted(maps.Keys(ids)), func(first uint64, row *view.Query) {
+		all[ids[first]] = view.Continuation{Key: first, Since: min(all[ids[first]].Since, row.HistorySince())}
+	})
 }
 
 // countsTheSame reports whether two queries have the same bins.

@@ -65,3 +65,32 @@ func TestAQueryThatIsRestoredLateRecordsFromTheEndOfTheMove(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueryThatIsRestoredTwiceRecordsFromItsFirstCreation(t *testing.T) {
+	r, ctx := newHarness(t, 1), t.Context()
+	// date gives the query a time of creation, which the harness does not, and returns since when it records.
+	date := func(created reading.Second) int64 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		q := *r.view.Queries["a"]
+		q.Created = created.Millis()
+		if q.Changed != nil {
+			q.Changed = &view.Change{Replaces: q.Changed.Replaces, FirstKey: q.FirstKey(), FirstCreated: q.Created}
+		}
+		r.commit(&view.Update{Queries: view.Changes[string, *view.Query]{Put: map[string]*view.Query{"a": &q}}})
+		return q.HistorySince()
+	}
+	first, err := r.client(0).PutQuery(ctx, "a", someQuery())
+	r.must(err)
+	want := date(testStart - 10)
+	for _, later := range []reading.Second{testStart + 10, testStart + 20} {
+		r.must(r.client(0).DeleteQuery(ctx, "a"))
+		r.send(answer.Answer{End: later})
+		r.must(errorOf(r.client(0).PutQuery(ctx, "a", someQuery())))
+		done, err := r.client(0).ContinueHistory(ctx, api.Continuation{Cluster: r.view.Cluster.ID, Replace: true, Queries: []api.ContinuedQuery{{Query: "a", Generation: first.Generation}}})
+		r.must(err)
+		if since := date(later); done.Queries != 1 || since != want {
+			t.Errorf("restored at %d, it records from %d ms after its first creation: %+v", later, since-want, done)
+		}
+	}
+}

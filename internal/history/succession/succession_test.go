@@ -296,3 +296,15 @@ func TestAHistoryThatWouldBeCutShortIsRefusedUntilTheOperatorGivesUpTheRest(t *t
 	c.view.Cluster.First, c.view.City.Schedule = startOf(2)-50, schedule.New(60_000, 60, 60)
 	wantRefusal(t, plan(0, 0), "a grace before its start")
 }
+
+func TestAHistoryThatWaitsForAnAbsentStationIsRefusedUntilTheOperatorGivesThatUp(t *testing.T) {
+	files := &memfiles.Store{}
+	newCluster(t, files, "old", midnight).record(0, 5, 6)
+	c := newCluster(t, files, "new", startOf(4))
+	takeover := succession.Takeover{Store: files, Cluster: c.view.Cluster, City: c.view.City, Of: "old", Now: startOf(4), Written: startOf(2), Waits: true}
+	_, err := takeover.Plan(t.Context())
+	wantRefusal(t, err, "absent station")
+	takeover.Moved = startOf(4)
+	_, err = takeover.Plan(t.Context())
+	harness.Check(t, err)
+}

@@ -49,6 +49,7 @@ type Takeover struct {
 	Moved reading.Second // unless 0, an operator's word that the senders have sent everything here since then
 
 	Written reading.Second // how far the backup says that the bins must reach
+	Waits   bool           // the backup says that some earlier bins waited for an absent station
 }
 
 // A Plan is what a cluster is to continue.
@@ -153,6 +154,9 @@ func (t *Takeover) addFolder(ctx context.Context, p *Plan, owner string) error {
 	end, first := max(binsEnd, archiveEnd), t.Cluster.First
 	switch {
 	case t.Moved != 0:
+	case t.Waits && owner == t.Of:
+		return refusef("when the backup was taken, the history of cluster %s waited for saved readings of an absent station. Start it again, do what \"gridline status\" says, "+
+			"and take another backup; then %s. Or give those readings up, and say with --moved since when the senders have sent everything here", owner, startAnew)
 	case binsEnd != 0 && binsEnd < t.Written:
 		return refusef("the bins of cluster %s end at %s, and its saved readings need them up to %s. Start it again until \"gridline status\" reports nothing about history and that time has passed, "+
 			"or finish copying its folder; then %s. Or give those readings up, and say with --moved since when the senders have sent everything here", owner, date(binsEnd), date(t.Written), startAnew)
