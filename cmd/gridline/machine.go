@@ -55,7 +55,7 @@ type machineCommand struct {
 func (*machineCommand) Help() string {
 	return `It writes cluster.json in --dir once its nodes serve, and removes that file when it stops. It waits 15 s at most for a node that stays unhealthy,
 if another of the same role is healthy. Beyond loopback, a machine with a merger or a gateway needs --history-store.
-It exits with status 3 once all its nodes have been removed or replaced. A removed node stays stopped until you delete NODE.removed in --dir.`
+It exits with status 3 once other processes have taken its nodes' names, or if it is started after its removal. A removed node stays stopped until you delete NODE.removed in --dir.`
 }
 
 func (c *machineCommand) Run(ctx context.Context) error {
@@ -94,7 +94,7 @@ func (c *machineCommand) Run(ctx context.Context) error {
 	stop()
 	announcing.Wait()
 	if ctx.Err() == nil {
-		return cluster.ErrNoNodeLeft
+		return running.CheckMayRestart()
 	}
 	return nil
 }

@@ -74,6 +74,9 @@ func TestARemovedNodeIsNotStartedAgainButASupersededOneMayBe(t *testing.T) {
 			t.Fatal(err)
 		}
 		c.Supervise(t.Context(), slog.New(slog.DiscardHandler))
+		if err := c.CheckMayRestart(); (err == nil) != (why == node.Removed) {
+			t.Errorf("after %q, it tells its supervisor %v", why, err)
+		}
 		c.Stop()
 		if c, err = Launch(config); err == nil {
 			c.Stop()

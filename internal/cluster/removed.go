@@ -14,8 +14,15 @@ import (
 // A node that an operator has removed would join anew if it were started again, and be given data on a machine that is about to be
 // switched off. So the machine's folder keeps a mark for it, which outlasts a supervisor's restart and a reboot.
 
-// ErrNoNodeLeft is why a machine stops by itself.
-var ErrNoNodeLeft = fmt.Errorf("%w: each node of this machine has been removed, or another process has taken its name", node.ErrSuperseded)
+// CheckMayRestart returns an error if a node has stopped for good and has no mark, so that a restart would take its name again.
+func (c *Cluster) CheckMayRestart() error {
+	for _, n := range c.Nodes() {
+		if c.Superseded(n.Name) && !exists(c.removalMark(n.Name)) {
+			return fmt.Errorf("%w: %s no longer holds its name, and starting this machine again would take it back", node.ErrSuperseded, n.Name)
+		}
+	}
+	return nil
+}
 
 func (c *Cluster) removalMark(name string) string { return filepath.Join(c.dir, name+".removed") }
 
@@ -39,7 +46,7 @@ func (c *Cluster) leaveOutRemoved() error {
 		return marked
 	})
 	if listed > 0 && len(c.nodes) == 0 {
-		return fmt.Errorf("%w: to add the machine anew, delete %s", ErrNoNodeLeft, c.removalMark("*"))
+		return fmt.Errorf("%w: this machine has been removed: to add it anew, delete %s", node.ErrSuperseded, c.removalMark("*"))
 	}
 	return nil
 }

@@ -6,7 +6,8 @@
 
 **Cause.** The machine exited with 0 when its last node had stopped for good, the unit restarted on any status, and nothing on the disk said that a node had been removed.
 
-**Fix.** It exits with 3, which the unit does not restart. Each removed node also gets a mark in the machine's folder, so that a reboot or another supervisor cannot add it again. A superseded node gets none: an operator may want that one back.
+**Fix.** Each removed node gets a mark in the machine's folder, and is not started again. A machine with only such nodes exits with 3 at its start, which the unit does not restart.
+A superseded node gets no mark, since an operator may want that one back, and its machine exits with 3 at once. Exiting with 3 at the removal itself was tried first, and broke the test of a data centre that shrinks, which expects success.
 
 **Cost.** Adding a removed machine again takes deleting its marks. A single node under `gridline@` has no mark, and must be disabled as before.
 
