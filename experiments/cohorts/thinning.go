@@ -35,7 +35,7 @@ func (s *scene) judgeThinning(all feed) {
 			f[r.segment][r.second/60] = append(f[r.segment][r.second/60], report{one[0].Vehicle, speed})
 		}
 		add(sent)
-		if meter.Note(one); len(thinner.Keep(one, 0)) > 0 {
+		if meter.Note(one); len(thinner.Keep(one, 0, 0)) > 0 {
 			add(thinned)
 		}
 	}

@@ -19,11 +19,11 @@ import (
 // The files in testdata describe the messages of the oldest cluster version in which this program can run, and with them the view's rows.
 // They are never written again once that version is released.
 
-var update = flag.Bool("update", false, "describe the messages of a cluster version that is not released yet")
+var update = flag.Bool("update", false, "describe the messages of the oldest cluster version, unless they have been described")
 
 func pinned(t *testing.T, name string, today []string) []string {
 	path := fmt.Sprintf("testdata/%s.%d", name, version.Program.Oldest)
-	if *update {
+	if _, err := os.Stat(path); *update && err != nil {
 		if err := os.WriteFile(path, []byte(strings.Join(today, "\n")+"\n"), 0o644); err != nil {
 			t.Fatal(err)
 		}
