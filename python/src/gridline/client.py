@@ -333,7 +333,8 @@ class Client:
     ) -> pd.DataFrame:
         """Ranks the bottlenecks of a road network now or, from `start`, in a period.
 
-        The table's `attrs` have `total`, how many there are, `covered`, the share of the data that is there, and `unjudged`, the quarter hours of queues with too few vehicles.
+        The table's `attrs` have `total`, how many there are, `covered`, the share of the data that is there,
+        and `unjudged`, the quarter hours of queues with too few vehicles.
         """
         tz = self._zone(tz)
         if start is None and (end is not None or days or hours):
