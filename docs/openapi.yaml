@@ -4622,12 +4622,12 @@ components:
             - boolean
             - "null"
         mean_at_least:
-          description: Some were blocked, or left out for a queue that may be another road's. So the mean, the delay and the travel time index may be too low.
+          description: Some were jammed and had no estimate, or were left out for a queue that may be another road's. So the mean, the delay and the travel time index may be too low.
           type:
             - boolean
             - "null"
         mean_s:
-          description: Of those that have an estimate, and of the blocked ones by their measured speeds.
+          description: Of those that have an estimate, and of the jammed ones by their measured speeds.
           format: double
           type:
             - number
@@ -4679,7 +4679,7 @@ components:
           additionalProperties:
             format: int64
             type: integer
-          description: How many have none, by the reason, or by doubt if readings may be missing. Blocked ones count as the slowest in percentiles, and the others are left out.
+          description: How many have none, by the reason, or by doubt if readings may be missing. Blocked ones, and those with few readings beside a jam, count as the slowest in percentiles, and the others are left out.
           type:
             - object
             - "null"
@@ -4719,12 +4719,12 @@ components:
             - number
             - "null"
         mean_at_least:
-          description: Some were blocked, or left out for a queue that may be another road's. So the mean, the delay and the travel time index may be too low.
+          description: Some were jammed and had no estimate, or were left out for a queue that may be another road's. So the mean, the delay and the travel time index may be too low.
           type:
             - boolean
             - "null"
         mean_s:
-          description: Of those that have an estimate, and of the blocked ones by their measured speeds.
+          description: Of those that have an estimate, and of the jammed ones by their measured speeds.
           format: double
           type:
             - number
@@ -4767,7 +4767,7 @@ components:
           additionalProperties:
             format: int64
             type: integer
-          description: How many have none, by the reason, or by doubt if readings may be missing. Blocked ones count as the slowest in percentiles, and the others are left out.
+          description: How many have none, by the reason, or by doubt if readings may be missing. Blocked ones, and those with few readings beside a jam, count as the slowest in percentiles, and the others are left out.
           type:
             - object
             - "null"

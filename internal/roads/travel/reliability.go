@@ -27,19 +27,27 @@ func IsWeekend(t time.Time) bool { return t.Weekday() == time.Saturday || t.Week
 // A Step is a route's travel time in one step of history.
 type Step struct {
 	api.TravelTime
-	leastS float64 // if it is blocked: what it takes by the measured speeds, where traffic that stands is taken to creep
+	// leastS is set if it has no estimate because of a jam: it is blocked, or too little is known of the rest of the route. It is what
+	// the route takes by the measured speeds, where traffic that stands is taken to creep.
+	leastS float64
 }
 
 // Step is like Time, for a step that is to be summed up with others.
 func (route Route) Step(trafficOf func(leg int) Traffic) Step {
 	s := Step{TravelTime: route.Time(trafficOf)}
-	for i := 0; s.Reason == api.TravelBlocked && i < len(route); i++ {
-		leg := route[i]
+	if s.Reason != api.TravelBlocked && s.Reason != api.TravelFewReadings {
+		return s
+	}
+	seconds, jammed := 0.0, s.Reason == api.TravelBlocked
+	for i, leg := range route {
 		mps := leg.Roads.FreeFlowMPS(leg.Segment)
 		if traffic := trafficOf(i); traffic.State == Measured {
-			mps = max(traffic.MeanMPS, creepMPS)
+			jammed, mps = jammed || traffic.isJam(mps), max(traffic.MeanMPS, creepMPS)
 		}
-		s.leastS += leg.metres() / mps
+		seconds += leg.metres() / mps
+	}
+	if jammed {
+		s.leastS = seconds
 	}
 	return s
 }
@@ -72,7 +80,7 @@ func (route Route) Reliability(times []Step, zone *time.Location) api.Reliabilit
 	return r
 }
 
-// summarize returns the mean, percentiles and indices of some quarter hours' travel times. To leave out the blocked ones would make the worst
+// summarize returns the mean, percentiles and indices of some quarter hours' travel times. To leave out the jammed ones would make the worst
 // roads look the best. So in the percentiles they count as slower than any other, and a percentile that falls on one is nil.
 // In the mean they count with the least that they took, which makes it a floor.
 func summarize(times []Step) (s api.TravelTimes) {
@@ -81,7 +89,7 @@ func summarize(times []Step) (s api.TravelTimes) {
 	s.Without = map[string]int{}
 	for _, t := range times {
 		switch {
-		case t.Reason == api.TravelBlocked:
+		case t.leastS > 0:
 			sorted, sum, freeFlowS = append(sorted, math.Inf(1)), sum+t.leastS, freeFlowS+t.FreeFlowS
 			fallthrough
 		case t.EstimateS == nil:
@@ -105,7 +113,7 @@ func summarize(times []Step) (s api.TravelTimes) {
 	}
 	mean := sum / float64(len(sorted))
 	freeFlowS /= float64(len(sorted))
-	s.MeanAtLeast = s.Without[api.TravelBlocked]+s.Without[api.TravelMixed] > 0
+	s.MeanAtLeast = len(sorted) > s.QuarterHours || s.Without[api.TravelMixed] > 0
 	s.MeanS, s.DelayS, s.TravelTimeIndex = new(inTenths(mean)), new(inTenths(max(mean-freeFlowS, 0))), new(inHundredths(mean/freeFlowS))
 	s.P50S, s.P80S, s.P95S = percentile(50), percentile(80), percentile(95)
 	if s.P95S != nil {

@@ -64,7 +64,7 @@ func (route Route) Time(trafficOf func(leg int) Traffic) (t api.TravelTime) {
 			thin += metres
 		}
 		jamMPS = noJam
-		if !traffic.Evidence.Thin && traffic.MeanMPS < api.JamShare*freeMPS && traffic.Evidence.StaysBelow(api.JamShare*freeMPS) {
+		if traffic.isJam(freeMPS) {
 			jamMPS = traffic.MeanMPS
 		}
 	}
@@ -78,6 +78,11 @@ func (route Route) Time(trafficOf func(leg int) Traffic) (t api.TravelTime) {
 	}
 	t.LengthM, t.FreeFlowS = inTenths(t.LengthM), inTenths(t.FreeFlowS)
 	return t
+}
+
+// isJam reports whether the traffic is measured as a jam that one vehicle's stop cannot explain.
+func (t *Traffic) isJam(freeMPS float64) bool {
+	return t.State == Measured && !t.Evidence.Thin && t.MeanMPS < api.JamShare*freeMPS && t.Evidence.StaysBelow(api.JamShare*freeMPS)
 }
 
 func inTenths(x float64) float64     { return math.Round(10*x) / 10 }

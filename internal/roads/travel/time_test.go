@@ -70,7 +70,7 @@ func TestTheIndicesFollowTheirDefinitionsByTheLocalClock(t *testing.T) {
 				*estimate.EstimateS *= 2
 			}
 			change(start, &estimate)
-			times = append(times, Step{estimate, 400})
+			times = append(times, Step{estimate, map[string]float64{api.TravelBlocked: 400}[estimate.Reason]})
 		}
 		return Route{town.WholeLeg(town.eastbound("a"))}.Reliability(times, zone)
 	}
@@ -112,5 +112,19 @@ func TestAWorseJamNeverGivesABetterMean(t *testing.T) {
 			t.Errorf("at %v m/s the mean is %v s, after %v s; it is a floor: %v", mps, *r.MeanS, last, r.MeanAtLeast)
 		}
 		last = *r.MeanS
+	}
+}
+
+func TestAJamBeyondWhichNobodyReportsStillCountsInTheIndices(t *testing.T) {
+	town := newTown(t)
+	route := Route{town.WholeLeg(town.eastbound("a")), town.WholeLeg(town.eastbound("b"))}
+	var steps []Step
+	for quarter := range 60 {
+		traffic := [][]Traffic{{dense(10), dense(10)}, {dense(2), {State: Empty}}}[quarter%2]
+		steps = append(steps, route.Step(func(leg int) Traffic { return traffic[leg] }))
+	}
+	r := route.Reliability(steps, time.UTC)
+	if *r.MeanS != 79 || !r.MeanAtLeast || r.P95S != nil || r.Without[api.TravelFewReadings] != 30 {
+		t.Errorf("the mean is %v s in %+v", *r.MeanS, r.TravelTimes)
 	}
 }
