@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -152,5 +153,17 @@ func TestATokenHasNoMoreNetworksOrQueriesOnThemThanItLeavesFree(t *testing.T) {
 		if networks != c.networks || queries != c.queries {
 			t.Errorf("%q got %d networks and %d queries, want %d and %d", c.owner, networks, queries, c.networks, c.queries)
 		}
+	}
+}
+
+func TestAMapThatNoMergerCouldReadIsRefused(t *testing.T) {
+	known.Bug(t, "a-map-that-is-larger-than-a-merger-kills-it")
+	w := bootstrappedCluster(t, 6)
+	w.mergerRoom = &wire.MergerRoom{Memory: 100 << 20}
+	w.Run(5 * time.Second)
+	put := putTown("", "small index", 300)
+	put.PutNetwork.Version.MapBytes = 480 << 20
+	if w.leader.ask(put).Failure == nil && w.putOnTown("roads") == nil {
+		t.Error("mergers with 100 MB for queries must read a map of 480 MB")
 	}
 }

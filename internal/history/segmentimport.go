@@ -179,6 +179,7 @@ func (h *History) joinSegments(ctx context.Context, files []*SegmentFile) (*Segm
 }
 
 func (h *History) stageParts(ctx context.Context, parts []api.Part, version string, segments int, start reading.Second) (*keyed.Run, error) {
+	const copies = 3 // the rows, the stager's readings and their run
 	var stager keyed.Stager
 	size, first := 0, BeginSegmentRows(version, 0)
 	for _, part := range parts {
@@ -187,6 +188,8 @@ func (h *History) stageParts(ctx context.Context, parts []api.Part, version stri
 		}
 		if size > mostSegmentRowBytes {
 			return nil, fmt.Errorf("%w: a bin of a network takes at most %d imported readings", ErrMalformed, mostSegmentRowBytes/SegmentRowBytes)
+		} else if h.MaxBytes > 0 && copies*size > h.MaxBytes {
+			return nil, ErrTooLarge
 		}
 		all, err := RowsOf(ctx, h, &part, start)
 		if err != nil {

@@ -385,6 +385,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The bin in which senders move can lack the old cluster's readings](the-bin-of-a-move-lacks-the-old-readings.md)
 - [An earlier cluster's bins counted readings from after their cut-off](earlier-bins-ignored-their-cut-off.md)
 - [By chance an import took every heading of north for none](an-import-took-north-for-none-by-chance.md)
+- [A jam beyond which nobody reported left the reliability indices](a-jam-beside-few-readings-left-the-indices.md)
 
 ## Crash
 
@@ -419,6 +420,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The root's requests were outside a gateway's budget of memory](some-requests-are-outside-the-budget.md)
 - [One paused client with the root token kept the others out](a-paused-root-client-kept-the-others-out.md)
 - [A collection's shared settings killed a gateway](a-collections-shared-settings-killed-a-gateway.md)
+- [Past bottlenecks outgrew a gateway's memory](past-bottlenecks-outgrew-a-gateway.md)
+- [The rows of a network's imported bin outgrew a gateway's memory](an-imported-bins-rows-outgrew-a-gateway.md)
+- [A map that is larger than a merger's memory kills it](a-map-that-is-larger-than-a-merger-kills-it.md) **Open.**
 
 ## Security
 
@@ -653,6 +657,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A query's first window ended seconds before it was made](waiting-heartbeats-set-the-time-back.md)
 - [A station that woke from a pause called good readings `early`](woken-station-called-readings-early.md)
 - [A token that repeated another's query was told that it was the owner](wrong-owner-of-a-repeated-query.md)
+- [A later network with the same name hid a deleted query's history](a-later-network-hid-a-deleted-querys-history.md)
 
 ## Other broken promises
 

@@ -3,7 +3,10 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
@@ -17,6 +20,8 @@ const (
 	screenedAtOnce = 16 << 20
 	// mostScreened in one request take a minute or two.
 	mostScreened = 1 << 30
+	// slowBytes is what a segment takes for each step in which it may be slow, in lists that grow.
+	slowBytes = 2 * int(unsafe.Sizeof(travel.Slow{}))
 )
 
 // past ranks the bottlenecks of a period, each on the map of its time.
@@ -46,6 +51,9 @@ func (h *bottleneckHandlers) past(ctx context.Context, in *bottleneckRequest, n 
 		stored, selected = stored+search.stored, selected+search.selected
 		return err
 	})
+	if err == nil {
+		err = reserveLines(ctx, ranking.Vertices(in.Limit))
+	}
 	if err != nil {
 		return list, err
 	}
@@ -67,6 +75,7 @@ func wholeQuarters(r api.HistoryRequest) api.HistoryRequest {
 type slowSteps struct {
 	byStep, byQuarter [][]travel.Slow
 	stored, selected  int
+	bytes             int // at most
 }
 
 // A slowSearch finds the slow segments of one map.
@@ -77,6 +86,7 @@ type slowSearch struct {
 	below  []answer.Mean
 
 	stored, selected int // bins, so far
+	reserved         int // bytes, for the largest part so far
 
 	mu      sync.Mutex
 	numbers map[string][]int32 // of the places, by the version of the map, which may take seconds to read
@@ -94,31 +104,53 @@ func newSlowSearch(h *historyHandlers, q *gateway.Query, m *gateway.Map, choice 
 func (s *slowSearch) rank(ctx context.Context, ranking *travel.Ranking, r api.HistoryRequest, binS int, periodOf func(*api.HistoryRequest) (*history.Period, error)) error {
 	inQuarter := int(travel.QuarterHourS / r.StepS)
 	for part := range partsOf(r, inQuarter*min(max(screenedAtOnce/max(len(s.places), 1)/(travel.QuarterHourS/binS), 1), history.MaxSteps/inQuarter)) {
-		period, err := periodOf(&part)
-		var quarters *history.Period
-		whole := wholeQuarters(part)
-		if err == nil && whole.FromMS < whole.ToMS {
-			quarters, err = periodOf(&whole)
-		}
-		if err != nil {
+		if err := s.rankPart(ctx, ranking, part, periodOf); err != nil {
 			return err
 		}
-		found, err := readStore(ctx, s.historyHandlers, func(ctx context.Context, kept *history.History) (slowSteps, error) {
-			return s.read(ctx, kept, period, quarters)
-		})
-		if err != nil {
+	}
+	return nil
+}
+
+// rankPart adds the steps that can be screened at once. If too many of them are slow for the memory, it takes each half by itself.
+func (s *slowSearch) rankPart(ctx context.Context, ranking *travel.Ranking, part api.HistoryRequest, periodOf func(*api.HistoryRequest) (*history.Period, error)) error {
+	period, err := periodOf(&part)
+	var quarters *history.Period
+	whole, inQuarter := wholeQuarters(part), int(travel.QuarterHourS/part.StepS)
+	if err == nil && whole.FromMS < whole.ToMS {
+		quarters, err = periodOf(&whole)
+	}
+	if err != nil {
+		return err
+	}
+	found, err := readStore(ctx, s.historyHandlers, func(ctx context.Context, kept *history.History) (slowSteps, error) {
+		return s.read(ctx, kept, period, quarters)
+	})
+	if errors.Is(err, history.ErrTooLarge) {
+		first, second := part, part
+		first.ToMS = max((part.FromMS+part.ToMS)/2/quarterMS, part.FromMS/quarterMS+1) * quarterMS
+		second.FromMS = first.ToMS
+		if second.FromMS >= part.ToMS {
+			return invalid("query.bbox", "so many segments are slow that %v; give a bbox or a selector", history.ErrTooLarge)
+		} else if err := s.rankPart(ctx, ranking, first, periodOf); err != nil {
 			return err
 		}
-		s.stored, s.selected = s.stored+found.stored, s.selected+found.selected
-		for step := 0; step < len(found.byStep); {
-			start, end := period.Span(step)
-			if whole.FromMS <= start.Millis() && start.Millis() < whole.ToMS {
-				ranking.AddQuarter(found.byQuarter[(start.Millis()-whole.FromMS)/quarterMS], found.byStep[step:step+inQuarter], start.Millis())
-				step += inQuarter
-			} else {
-				ranking.Add(found.byStep[step], start.Millis(), end.Millis())
-				step++
-			}
+		return s.rankPart(ctx, ranking, second, periodOf)
+	}
+	if err == nil && found.bytes > s.reserved { // They outlast the turn at the store.
+		err, s.reserved = reserve(ctx, found.bytes-s.reserved), found.bytes
+	}
+	if err != nil {
+		return err
+	}
+	s.stored, s.selected = s.stored+found.stored, s.selected+found.selected
+	for step := 0; step < len(found.byStep); {
+		start, end := period.Span(step)
+		if whole.FromMS <= start.Millis() && start.Millis() < whole.ToMS {
+			ranking.AddQuarter(found.byQuarter[(start.Millis()-whole.FromMS)/quarterMS], found.byStep[step:step+inQuarter], start.Millis())
+			step += inQuarter
+		} else {
+			ranking.Add(found.byStep[step], start.Millis(), end.Millis())
+			step++
 		}
 	}
 	return nil
@@ -139,10 +171,21 @@ func (s *slowSearch) read(ctx context.Context, kept *history.History, period, qu
 	if err != nil {
 		return found, err
 	}
+	var suspectQuarters [][]int32
+	if quarters != nil {
+		suspectQuarters = screening.StepsOf(quarters)
+	}
+	bytes := 0
+	for _, steps := range slices.Concat(screening.Steps, suspectQuarters) {
+		bytes += slowBytes * len(steps)
+	}
+	if kept.MaxBytes > 0 && bytes > kept.MaxBytes/2 { // The rest is for reading them.
+		return found, history.ErrTooLarge
+	}
 	byStep, unknown, err := s.confirm(ctx, kept, period, screening.Steps)
-	found = slowSteps{byStep: byStep, stored: screening.Stored - unknown, selected: screening.Selected}
+	found = slowSteps{byStep: byStep, stored: screening.Stored - unknown, selected: screening.Selected, bytes: bytes}
 	if err == nil && quarters != nil {
-		found.byQuarter, _, err = s.confirm(ctx, kept, quarters, screening.StepsOf(quarters))
+		found.byQuarter, _, err = s.confirm(ctx, kept, quarters, suspectQuarters)
 	}
 	return found, err
 }

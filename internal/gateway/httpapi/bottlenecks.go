@@ -110,16 +110,21 @@ func (h *bottleneckHandlers) newest(ctx context.Context, n *gateway.Network, cho
 		Covered: shareOf(len(segments)-found.lacking, len(segments)),
 	}
 	sure = sure[:min(len(sure), limit)]
-	meter := meterFor(ctx, "query.limit", "the bottlenecks' lines")
+	on, vertices := n.Query.RoadsOf(n.Map), 0
 	for i := range sure {
-		for _, s := range sure[i].Segments {
-			if err := meter.take(shownVertexBytes * n.Map.Vertices(s.Segment)); err != nil {
-				return list, err
-			}
-		}
-		list.Bottlenecks = append(list.Bottlenecks, n.Query.RoadsOf(n.Map).Describe(&sure[i]))
+		vertices += on.VerticesOf(&sure[i])
+	}
+	if err := reserveLines(ctx, vertices); err != nil {
+		return list, err
+	}
+	for i := range sure {
+		list.Bottlenecks = append(list.Bottlenecks, on.Describe(&sure[i]))
 	}
 	return list, h.date(ctx, n, sure, list.Bottlenecks)
+}
+
+func reserveLines(ctx context.Context, vertices int) error {
+	return meterFor(ctx, "query.limit", "the bottlenecks' lines").take(shownVertexBytes * vertices)
 }
 
 // slowOf finds the queues among some segments in the newest window. A request waits only for others that want the same.

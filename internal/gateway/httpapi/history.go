@@ -194,7 +194,8 @@ type historyRequest struct {
 	choice gateway.Choice             // selects segments of networks, besides the segments that are named
 	found  map[string][]gateway.Place // by query: the segments, if a search has found them already
 
-	pastMaps []*gateway.Map // the other maps that its answers are judged by
+	pastMaps  []*gateway.Map // the other maps that its answers are judged by
+	deletedMS int64          // if it names a deleted query
 }
 
 // rankedAtOnce segments of a network are read at a time for a ranking, which keeps only the worst.
@@ -221,6 +222,7 @@ func (h *historyHandlers) prepare(ctx context.Context, r *historyRequest) (_ []g
 	if err != nil {
 		return nil, nil, err
 	}
+	r.deletedMS = deletedMS
 	if r.TZ, err = h.backend.timeZone(r.TZ); err != nil {
 		return nil, nil, err
 	}

@@ -30,6 +30,10 @@ func (h *historyHandlers) placesOf(ctx context.Context, r *historyRequest, queri
 	for i := range queries {
 		q := &queries[i]
 		versions := networks[q.Network].Versions
+		// A deleted query never had the later maps, which may even be of another owner's network with that name.
+		if later := slices.IndexFunc(versions, func(v view.NetworkVersion) bool { return v.CreatedMS > r.deletedMS }); r.deletedMS != 0 && later > 0 {
+			versions = versions[:later]
+		}
 		var segments []gateway.Place
 		switch {
 		case q.Network == "":

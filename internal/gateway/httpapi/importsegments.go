@@ -74,6 +74,8 @@ func (h *historyHandlers) segmentsImported(ctx context.Context, in *struct{ Body
 		err = refuse(http.StatusConflict, "body.start_ms", "%v", history.ErrRowsLost)
 	case errors.Is(err, history.ErrMixedMaps):
 		err = refuse(http.StatusConflict, "body.start_ms", "%v", err)
+	case errors.Is(err, history.ErrTooLarge):
+		err = refuse(http.StatusRequestEntityTooLarge, "body.start_ms", "a bin of that hour has so many readings that %v; raise the gateway's --memory-mb, and import again", history.ErrTooLarge)
 	case errors.Is(err, history.ErrMalformed):
 		err = invalid("body.start_ms", "%v", history.ErrMalformed)
 	}

@@ -8,7 +8,9 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/history"
 	"github.com/gridline/gridline/internal/lab/known"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/keyed"
 	"github.com/gridline/gridline/internal/roads/tally"
 )
@@ -97,6 +99,28 @@ func TestAllSegmentsOfAPeriodAreThoseOfItsMap(t *testing.T) {
 	var past struct{ Answers []api.Answer }
 	r.getJSON("/v1/queries/roads/history?"+period, &past)
 	if !slices.ContainsFunc(past.Answers, func(a api.Answer) bool { return a.Segment == "m500to1000-northbound" }) {
+		t.Errorf("got %+v", past.Answers)
+	}
+}
+
+func TestALaterNetworkOfTheSameNameHidesNoDeletedQuerysHistory(t *testing.T) {
+	r := newHarness(t, 1)
+	period := r.storeTraffic(r.addNetworkOf(motorwayOf(25, 0, 500)), 0, 500)
+	q, err := r.client(0).Query(t.Context(), "roads")
+	r.must(err)
+	r.must(r.client(0).DeleteQuery(t.Context(), "roads"))
+	r.must(r.client(0).DeleteNetwork(t.Context(), "town"))
+	r.must(errorOf(r.client(0).PutNetwork(t.Context(), "town", motorwayOf(25, 600, 900))))
+	r.mu.Lock()
+	n := r.view.Networks["town"]
+	n.Versions = slices.Clone(n.Versions)
+	n.Versions[1].CreatedMS = (testStart + 60).Millis() // The stand-in leader dates no version.
+	r.swap(&control.RecordWrite{Key: view.NetworkPrefix + "town", Value: n.Encode()})
+	r.mu.Unlock()
+	r.must(r.gateways[0].catchUp(t.Context()))
+	var past struct{ Answers []api.Answer }
+	r.getJSON(fmt.Sprint("/v1/queries/roads/history?", period, "&generation=", q.Generation), &past)
+	if len(past.Answers) != 1 || past.Answers[0].Segment != "m0to500-northbound" || past.Answers[0].Status != "ok" {
 		t.Errorf("got %+v", past.Answers)
 	}
 }

@@ -155,6 +155,14 @@ func (r Roads) Describe(queues ...*Queue) api.Bottleneck {
 	return b
 }
 
+// VerticesOf is how many vertices a queue's lines have.
+func (r Roads) VerticesOf(q *Queue) (n int) {
+	for _, s := range q.Segments {
+		n += r.Vertices(s.Segment)
+	}
+	return n
+}
+
 // Measure is Describe without the lists of segments, lines and doubts.
 func (r Roads) Measure(queues ...*Queue) (b api.Bottleneck) {
 	head := queues[0].Segments[0].Segment

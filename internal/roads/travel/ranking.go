@@ -126,20 +126,35 @@ func (r *Ranking) close(atMS int64) {
 	})
 }
 
-// Worst ends the period. It returns the heads behind which most time was lost, and how many there are in all.
-func (r *Ranking) Worst(limit int) (worst []api.Bottleneck, total int) {
+// worstHeads ends the period, and returns the heads behind which most time was lost.
+func (r *Ranking) worstHeads(limit int) []string {
 	const never = 1 << 62
 	r.close(never)
 	heads := slices.SortedFunc(maps.Keys(r.byHead), func(a, b string) int {
 		return cmp.Or(cmp.Compare(r.byHead[b].lostHours, r.byHead[a].lostHours), cmp.Compare(a, b))
 	})
+	return heads[:min(limit, len(heads))]
+}
+
+// Vertices ends the period, and says how many vertices the lines of Worst have.
+func (r *Ranking) Vertices(limit int) (n int) {
+	for _, head := range r.worstHeads(limit) {
+		for _, q := range r.byHead[head].worst {
+			n += r.byHead[head].worstOn.VerticesOf(q)
+		}
+	}
+	return n
+}
+
+// Worst ends the period. It returns the heads behind which most time was lost, and how many there are in all.
+func (r *Ranking) Worst(limit int) (worst []api.Bottleneck, total int) {
 	worst = []api.Bottleneck{}
-	for _, head := range heads[:min(limit, len(heads))] {
+	for _, head := range r.worstHeads(limit) {
 		t := r.byHead[head]
 		b := t.worstOn.Describe(t.worst...)
 		b.Head, b.Name = head, r.names[head]
 		b.StartMS, b.DurationS, b.Events, b.LostHours, b.Thin = t.startMS, t.seconds, t.events, t.lostHours, t.thin
 		worst = append(worst, b)
 	}
-	return worst, len(heads)
+	return worst, len(r.byHead)
 }
