@@ -5,6 +5,12 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Lost data
 
+- [The senders counted saved readings as held, and gave up millions](saved-readings-crowded-out-the-unsettled.md)
+- [A way that was only reversed lost its street's history](reversed-way-lost-its-history.md)
+- [A reversed way may be cut at other junctions](reversed-way-is-cut-elsewhere.md) **Open.**
+- [`--covers` could not repair a segment's bin that had lost its late readings](covers-could-not-repair-a-segment.md)
+- [After a restore, an import into roads failed half-way, and its advice deleted the earlier import](an-import-failed-on-another-maps-bins.md)
+- [A restarted Kafka export that was behind skipped windows](a-kafka-export-that-was-behind-skipped-windows.md)
 - [A writer told another group of a copy that only it had](a-writer-vouched-for-a-copy-that-only-it-had.md)
 - [A station was healthy without being a whole copy](a-station-was-healthy-without-a-whole-copy.md)
 - [An error of the disk was taken for damaged contents](a-read-error-was-taken-for-damage.md)
@@ -187,6 +193,28 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Wrong answer
 
+- [Two thinners that see different readings keep one each](two-thinners-keep-different-readings.md) **Open.**
+- [A route may pass through a street that is open only for access](through-route-on-a-street-for-access-only.md) **Open.**
+- [Thinning depended on the order of readings, and on who saw them](thinning-depended-on-who-saw-a-reading.md)
+- [The Kafka source saved its backlog without headings](the-backlog-lost-moving-vehicles-headings.md)
+- [The rule for unusual queues fired for a daily one](short-daily-queue-was-unusual.md)
+- [A map that had been a shapefile silently lost limits](shapefile-lost-limits.md)
+- [A motorway's ramp without a limit was a bottleneck all day](ramp-was-a-bottleneck-all-day.md)
+- [The past was judged by today's map](past-judged-by-todays-map.md)
+- [A deleted query's history ignored the search, and its rows had no names](old-generation-without-names.md)
+- [Old copies answer `empty` beside a store that has the readings](old-copies-answer-empty-beside-the-store.md) **Open.**
+- [GeoParquet stated Polygon for shapes with heights](geoparquet-with-heights.md)
+- [Files without tags or classes left those queries' old bins standing](files-without-tags-left-old-bins.md)
+- [An import took corrected tags, classes and headings for repeats](corrected-tags-passed-for-repeats.md)
+- [On the page, clicks became a route's hidden stops](clicks-became-hidden-stops.md)
+- [Rates and travel times ignored the days and hours that were chosen](chosen-hours-were-ignored.md)
+- [Cars were routed against one-way streets, and through bus gates and bollards](cars-routed-where-only-buses-go.md)
+- [An import thinned its rows before it filled in their headings](an-import-thinned-before-it-filled-headings.md)
+- [A worse jam gave a better mean travel time](a-worse-jam-gave-a-better-mean.md)
+- [On a thin feed, past bottlenecks lost most of their hours in silence](a-thin-feed-lost-its-past-bottlenecks.md)
+- [A roadside unit with a slow clock made every J2735 message count twice](a-slow-roadside-unit-counted-twice.md)
+- [A network that had missed an import took a later one for the whole](a-later-import-passed-for-a-networks-whole.md)
+- [A free street beyond a turn was called blocked](a-free-street-was-called-blocked.md)
 - ["1st Ave" was taken for 21st Avenue, and streets at a roundabout did not meet](a-routes-end-was-taken-for-another-street.md)
 - [A `via` caused a detour, or no route](a-via-caused-a-detour-or-no-route.md)
 - [A reading that is taken again after a give-up can be in the archive twice](a-reading-that-is-taken-again-is-archived-twice.md) **Open.**
@@ -206,7 +234,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Alertmanager showed ended jams for minutes while a backlog was replayed](a-slow-replay-showed-ended-jams.md)
 - [An inherited alert fired until the end of a later jam](an-inherited-alert-outlasted-its-jam.md)
 - [After a snapshot of the whole cluster, a new query got the history of another](generations-were-given-out-again.md)
-- [A snapshot of the whole cluster lifted the masks that were set after it](a-snapshot-lifts-later-masks.md)
+- [A snapshot of the whole cluster lifted the masks that were set after it](a-snapshot-lifts-later-masks.md) **Open.**
 - [Copies of two members' folders, started beside their cut-off originals, fork the log](copies-of-two-members-fork-a-log.md)
 - [A group on three old copies sealed seconds again, although running nodes had seen them sealed](old-copies-beside-nodes-that-knew-better.md) **A limit.**
 - [Old copies were not found out if their log was lost before the coordinators had saved its jump](a-lost-log-took-its-jump-with-it.md) **A limit.**
@@ -287,7 +315,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A mask had two meanings](a-mask-had-two-meanings.md)
 - [A mask of one group hides every group's history](a-mask-hides-every-groups-history.md) **Open.**
 - [`vehicles` was less exact than the reference stated](vehicles-was-less-exact-than-stated.md)
-- [A dead source looks like an empty road](a-dead-source-looks-like-an-empty-road.md) **A limit.**
+- [A dead source looks like an empty road](a-dead-source-looks-like-an-empty-road.md) **Open.**
 - [A Kafka source that fell behind kept its lease](a-source-that-fell-behind-kept-its-lease.md)
 - [A GTFS bridge whose output was not read kept its lease](a-blocked-bridge-kept-its-lease.md)
 - [A source that could send nothing kept its lease](a-source-that-sent-nothing-kept-its-lease.md)
@@ -301,7 +329,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A feed that fell behind ended an alert for speeding](a-feed-that-falls-behind-ends-an-alert-for-speeding.md)
 - [A gateway that had missed a jam ended the alarm for its dead feed](a-gateway-that-missed-a-jam-ended-its-alarm.md)
 - [A feed that is always late begins as an empty road](a-late-feed-begins-as-an-empty-road.md)
-- [A late feed that was shed counted as fully observed](a-late-feed-that-is-shed-is-fully-observed.md)
+- [A late feed that was shed counted as fully observed](a-late-feed-that-is-shed-is-fully-observed.md) **Open.**
 - [A mask spares bins that were backfilled from an adopted archive](a-mask-spares-backfilled-bins.md)
 - [A missing share passed for a lack of readings](a-missing-share-passed-for-no-readings.md)
 - [A move loses the newest mask](a-move-loses-a-mask.md)
@@ -340,7 +368,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [With later graces, an import beside archived time counted readings twice, or not at all](imports-beside-archived-time-were-miscounted.md)
 - [A missing daily file was an empty road if the clocks went forward that day](missing-short-day-was-an-empty-road.md)
 - [The status called slow disks lost, and showed no late readings](the-status-called-slow-disks-lost.md)
-- [`observed` can be far too low](observed-can-be-far-too-low.md) **A limit.**
+- [`observed` can be far too low](observed-can-be-far-too-low.md) **Open.**
 - [One feed that is shed hides among the others](one-shed-feed-hides-among-the-others.md)
 - [One dead station counts as many](one-dead-station-counts-as-many.md)
 - [One fast car raised an alarm for missing data](one-fast-car-raised-an-alarm-for-missing-data.md)
@@ -372,7 +400,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A gateway that had been unplugged posted a false alarm on its return](an-unplugged-gateway-posted-a-false-alarm.md)
 - [A gateway that was paused resolved a later jam at Alertmanager](a-paused-gateway-replays-a-resolution.md)
 - [A gateway that restarted resolved an alarm that had never fired](an-alarm-was-resolved-without-having-fired.md)
-- [A resolution that is held up after it was posted ends a later jam at Alertmanager](a-resolution-in-flight-ends-a-later-jam.md)
+- [A resolution that is held up after it was posted ends a later jam at Alertmanager](a-resolution-in-flight-ends-a-later-jam.md) **Open.**
 - [A query that is changed after it matches again repeats a window](a-query-changed-after-matching-again-repeats-a-window.md)
 - [Queries that were restored ahead of a move had an empty history until it](an-early-restore-emptied-the-overlap.md)
 - [Parts of an overlap of two clusters passed for empty](an-overlap-can-pass-for-empty.md)
@@ -389,6 +417,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Crash
 
+- [A Kafka export could not write to a topic with a lowered message limit](a-kafka-export-ignored-the-topics-limit.md)
 - [A small map of long streets took a gateway past its memory](a-maps-index-was-reserved-by-its-vertices.md)
 - [A map with repeated or shared vertices stopped all alerts, and a route on it killed a gateway](a-degenerate-map-stopped-alerts-and-killed-gateways.md)
 - [After a surge of late readings each new writer ran out of memory](a-new-writer-ran-out-of-memory.md)
@@ -480,6 +509,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Hang
 
+- [`Sender.Connect` waited for as long as one station was silent](connect-waited-for-a-silent-station.md)
 - [A full store held back the alerts that it had](a-full-store-held-back-the-alerts-that-it-had.md)
 - [Disks filled while no coordinator led, and the group never saved again](disks-filled-while-no-coordinator-led.md)
 - [Digests expired within a long resend horizon, and a restart never ended](digests-expired-within-the-resend-horizon.md)
@@ -534,7 +564,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [One flipped bit in the launcher's files kept a machine's nodes down](a-damaged-file-stops-the-launcher.md)
 - [A station with a full disk kept its seats, and counted as a copy](a-full-disk-counted-as-a-copy.md)
 - [A log that reached its quota never sealed again](a-full-log-never-sealed.md)
-- [A group whose three members have all moved saves nothing for an hour](a-group-that-has-moved-waits-for-its-autonomy.md) **A limit.**
+- [A group whose three members have all moved saves nothing for an hour](a-group-that-has-moved-waits-for-its-autonomy.md) **Open.**
 - [On two machines a group depends on one of its members, and on one of several nothing is saved](no-stand-in-while-a-third-machine-is-down.md) **A limit.**
 - [An epoch whose members were lost in its hand-over kept stations unhealthy for good](an-ended-epoch-was-never-fenced.md)
 - [A station that could only send kept its seats](a-station-that-could-only-send-kept-its-seats.md)
@@ -618,6 +648,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Misleading output
 
+- [The page's Travel tab and alerts showed other things than they said](page-travel-and-alerts-misled.md)
 - [The seconds that a leap of all clocks skipped are answered as `empty`](seconds-that-a-leap-skipped-are-empty.md) **Open.**
 - [A coordinator that had just stopped could not be moved](a-coordinator-that-had-just-stopped-could-not-be-moved.md)
 - [A restarted merger was healthy before it had caught up](a-merger-was-healthy-before-it-had-caught-up.md)
@@ -661,6 +692,37 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Other broken promises
 
+- [One tab in a street's name, and no network could be made](tab-in-a-street-name.md)
+- [Removed machines rejoined under their systemd unit](removed-machines-rejoined-under-systemd.md)
+- [Refused maps were stored, past the token's quota](refused-maps-were-stored.md)
+- [Pieces of a query that a gateway did not know starved the others](pieces-of-an-unknown-query-filled-the-window.md)
+- [A list or a ranking of a period has today's segments](past-lists-have-todays-segments.md) **Open.**
+- [A network's old maps were in no budget](old-maps-were-in-no-budget.md)
+- [A coordinator with an old folder does not find the others that have moved](moved-coordinators-are-not-found.md) **Open.**
+- [Adding late_s to a city file stopped the coordinators](late-s-changed-a-fixed-default.md)
+- [With Helm, fewer coordinators left no leader, and more never joined](fewer-coordinators-in-helm-left-no-leader.md)
+- [Coordinators were named by their places in a list](coordinators-were-named-by-their-places.md)
+- [An old store was served beside stations that knew better](an-old-store-was-served-beside-stations-that-knew-better.md)
+- [A coordinator with the old program waited for ever after the finalizing](an-old-coordinator-waited-after-finalizing.md)
+- [An export's last write reached Kafka after its successor's](an-ended-export-went-on-writing.md) **Open.**
+- [With TLS, a slow clock kept a node out](a-slow-clock-kept-a-node-out-with-tls.md)
+- [A shorter list of coordinators was refused while none led](a-shorter-list-of-coordinators-was-refused.md)
+- [A rule or stream on a changed street went silent](a-rule-on-a-changed-street-went-silent.md)
+- [A refused removal had already removed a coordinator](a-refused-removal-had-removed-a-coordinator.md)
+- [A raise of `late_s` emptied a network's windows](a-raise-of-late-emptied-a-networks-windows.md)
+- [A put of a map changed what it was not told to](a-put-changed-what-it-was-not-told-to.md)
+- [Changing the root token cut the gateways off from the leader](a-new-root-token-cut-gateways-off.md)
+- [A new leader called healthy stations down](a-new-leader-called-healthy-stations-down.md)
+- [A new cluster's first windows went unjudged, and the receiver was not told](a-new-clusters-first-windows-went-unjudged-in-silence.md)
+- [A map was acknowledged with one copy](a-map-was-acknowledged-with-one-copy.md)
+- [A restarted Kafka export misread where its topic ended](a-kafka-export-misread-its-topic.md)
+- [A Kafka export exited if Kafka was down when it started](a-kafka-export-did-not-wait-at-its-start.md)
+- [A replica that hung hid an export's last write from its successor](a-hung-replica-hid-an-exports-last-write.md)
+- [A damaged map in the store was never mended](a-damaged-map-was-never-mended.md)
+- [A merger that was cut off went on with the old map](a-cut-off-merger-went-on-with-the-old-map.md)
+- [A closed street's history was refused](a-closed-streets-history-was-refused.md)
+- [With TLS, a clock past the end of the certificates keeps a node out](a-clock-past-the-certificates-keeps-a-node-out.md) **Open.**
+- [A network's bin kept each of its steps apart](a-bin-kept-each-of-its-steps-apart.md)
 - [One token's dense maps starved the city's own network, and cost it nothing](dense-maps-starved-the-other-networks.md)
 - [One token could take all networks, queries on them and rules with selectors](a-token-could-take-every-network.md)
 - [A retired group held up every later raise of `late_s`](a-retired-group-held-up-every-raise.md)
