@@ -329,7 +329,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A feed that fell behind ended an alert for speeding](a-feed-that-falls-behind-ends-an-alert-for-speeding.md)
 - [A gateway that had missed a jam ended the alarm for its dead feed](a-gateway-that-missed-a-jam-ended-its-alarm.md)
 - [A feed that is always late begins as an empty road](a-late-feed-begins-as-an-empty-road.md)
-- [A late feed that was shed counted as fully observed](a-late-feed-that-is-shed-is-fully-observed.md) **Open.**
+- [A late feed that was shed counted as fully observed](a-late-feed-that-is-shed-is-fully-observed.md)
 - [A mask spares bins that were backfilled from an adopted archive](a-mask-spares-backfilled-bins.md)
 - [A missing share passed for a lack of readings](a-missing-share-passed-for-no-readings.md)
 - [A move loses the newest mask](a-move-loses-a-mask.md)
@@ -368,7 +368,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [With later graces, an import beside archived time counted readings twice, or not at all](imports-beside-archived-time-were-miscounted.md)
 - [A missing daily file was an empty road if the clocks went forward that day](missing-short-day-was-an-empty-road.md)
 - [The status called slow disks lost, and showed no late readings](the-status-called-slow-disks-lost.md)
-- [`observed` can be far too low](observed-can-be-far-too-low.md) **Open.**
+- [`observed` can be far too low](observed-can-be-far-too-low.md) **A limit.**
 - [One feed that is shed hides among the others](one-shed-feed-hides-among-the-others.md)
 - [One dead station counts as many](one-dead-station-counts-as-many.md)
 - [One fast car raised an alarm for missing data](one-fast-car-raised-an-alarm-for-missing-data.md)
@@ -400,7 +400,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A gateway that had been unplugged posted a false alarm on its return](an-unplugged-gateway-posted-a-false-alarm.md)
 - [A gateway that was paused resolved a later jam at Alertmanager](a-paused-gateway-replays-a-resolution.md)
 - [A gateway that restarted resolved an alarm that had never fired](an-alarm-was-resolved-without-having-fired.md)
-- [A resolution that is held up after it was posted ends a later jam at Alertmanager](a-resolution-in-flight-ends-a-later-jam.md) **Open.**
+- [A resolution that is held up after it was posted ends a later jam at Alertmanager](a-resolution-in-flight-ends-a-later-jam.md)
 - [A query that is changed after it matches again repeats a window](a-query-changed-after-matching-again-repeats-a-window.md)
 - [Queries that were restored ahead of a move had an empty history until it](an-early-restore-emptied-the-overlap.md)
 - [Parts of an overlap of two clusters passed for empty](an-overlap-can-pass-for-empty.md)
