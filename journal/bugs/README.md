@@ -38,6 +38,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A breach in an outage of the gateways and mergers was never judged](a-breach-in-an-outage-was-never-judged.md)
 - [Ended alerts were dropped while the gateway's disk had room](alerts-were-dropped-while-a-disk-had-room.md)
 - [Shelved alerts were given up while a full store could not take them](shelved-alerts-were-given-up-beside-a-full-store.md)
+- [A lost shelf takes resolutions, and alerts that still fire, with it](a-lost-shelf-takes-resolutions-with-it.md) **Open.**
 - [The Go sender's backlog never got through a narrow link](gos-backlog-never-fitted-a-narrow-link.md)
 - [The Go sender took a long round trip, or slow rounds, for a narrow uplink](a-slow-round-passed-for-a-narrow-uplink.md)
 - [Python's backlog never got through a narrow link](pythons-backlog-never-fitted-a-narrow-link.md)

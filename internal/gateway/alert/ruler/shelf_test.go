@@ -2,11 +2,14 @@ package ruler
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/lab/known"
 )
 
 // overflow has far more alerts wait than an outbox holds, while the webhook and the store are down.
@@ -80,6 +83,26 @@ func TestANewOwnerWaitsForShelvedPagesWhileTheStoreCannotTakeThem(t *testing.T) 
 	w.Run(3 * time.Minute)
 	if n := w.episodes(); n != want || len(w.notices()) > 0 {
 		t.Errorf("%d of %d episodes came, with %v", n, want, w.notices())
+	}
+}
+
+func TestTheResolutionOfAnAlertThatWasHeardOutlastsTheGatewaysDisk(t *testing.T) {
+	known.Bug(t, "a-lost-shelf-takes-resolutions-with-it")
+	w := newWorld(t, "q")
+	w.longest, w.shelves = 8, true
+	owner := w.startOwner()
+	w.addRule("jam", api.Rule{Query: "q"})
+	w.drive(jam, 5*s)
+	heard := w.expect("Speed firing")[0]
+	w.hookDown, w.storeAway = true, true
+	w.drive(free, s)
+	w.flap(150)
+	owner.Kill()
+	w.hookDown, w.storeAway = false, false
+	w.startOwner()
+	w.Run(5 * time.Minute)
+	if !slices.ContainsFunc(w.heard, func(n alert.Notification) bool { return n.ID == heard.ID && n.Status == alert.ResolvedStatus }) {
+		t.Error("the alert is never resolved")
 	}
 }
 
