@@ -35,6 +35,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A close rested on a log that its holders had replaced](a-close-rested-on-a-replaced-log.md)
 - [Python's sender took any refusal as final](pythons-sender-took-any-refusal-as-final.md)
 - [A short gap, or a new refresh, hid an alert in silence](a-short-gap-hid-an-alert.md)
+- [After a restart, a rule that was over its limit judged nothing](a-rule-over-its-limit-judged-nothing-after-a-restart.md)
 - [A breach in an outage of the gateways and mergers was never judged](a-breach-in-an-outage-was-never-judged.md)
 - [Ended alerts were dropped while the gateway's disk had room](alerts-were-dropped-while-a-disk-had-room.md)
 - [Shelved alerts were given up while a full store could not take them](shelved-alerts-were-given-up-beside-a-full-store.md)

@@ -53,6 +53,8 @@ type world struct {
 	maxBytes int // of a record, or 0
 	largest  int // post, in bytes
 
+	matchesOf func(owner string) int
+
 	leaderAway, hookDown, storeAway bool
 	storeFull                       bool   // it can be read, but takes no file
 	waiting                         bool   // the merger has no window to answer
@@ -171,7 +173,7 @@ func (w *world) start() *host {
 	h := &host{Host: w.Host(name), world: w}
 	h.Start(func(env node.Env) node.Logic {
 		h.Env, h.gateway = env, gateway.New(h)
-		config := Config{Gateway: name, Log: slog.New(slog.DiscardHandler), Store: &w.files, LongOutbox: w.longest, Ask: w.ask, Reach: h.reach}
+		config := Config{Gateway: name, Log: slog.New(slog.DiscardHandler), Store: &w.files, LongOutbox: w.longest, Ask: w.ask, Reach: h.reach, MatchesOf: w.matchesOf}
 		if w.shelves {
 			config.Shelf = &h.shelf
 		}

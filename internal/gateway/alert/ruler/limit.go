@@ -9,7 +9,7 @@ import (
 )
 
 // A rule follows later matches, so the limits that were checked when it was made can be passed by a new query, label or map. The rules that
-// no longer fit then judge no segments and no further queries, and raise their alerts for missing data. Those are the newest of the owners that have most.
+// no longer fit then judge no segments and only as many queries as fit, and raise their alerts for missing data. Those are the newest of the owners that have most.
 
 // MaxMatches bounds the queries and segments that all rules match together.
 const MaxMatches = 2_000_000
@@ -35,10 +35,10 @@ func (w *rule) admits(whole *gateway.Event) bool {
 	return !w.overLimit
 }
 
-// judgeOverLimit takes a query's event for a rule that does not fit. Of the queries that have no match yet, only one gets one, which lacks data.
+// judgeOverLimit takes a query's event for a rule that does not fit. Once its room is used, only one more query gets a match, which lacks data.
 func (w *rule) judgeOverLimit(now node.Now, e *gateway.Event) {
 	id := e.Query.ID
-	isNew := w.shardOf(id).matches[id] == nil
+	isNew := w.shardOf(id).matches[id] == nil && !w.hasRoom()
 	if w.shardOf(w.standIn).matches[w.standIn] == nil && isNew {
 		w.standIn = id
 	}
@@ -47,6 +47,14 @@ func (w *rule) judgeOverLimit(now node.Now, e *gateway.Event) {
 	} else if !isNew {
 		w.judge(now, e, w.ruler.converter.Answer(e))
 	}
+}
+
+func (w *rule) hasRoom() bool {
+	n := 0
+	for _, s := range w.shards {
+		n += len(s.matches)
+	}
+	return n < w.room
 }
 
 // follows notes how many queries a rule's subscriber has.
@@ -80,14 +88,24 @@ func (r *Ruler) limitMatches() {
 	slices.SortFunc(rules, func(a, b *rule) int {
 		return cmp.Or(cmp.Compare(wanted[a.Owner], wanted[b.Owner]), cmp.Compare(a.CreatedMS, b.CreatedMS), cmp.Compare(a.ID, b.ID))
 	})
-	for _, w := range rules {
-		n, own := w.size(), MaxMatches
+	left := func(owner string) int {
+		own := MaxMatches
 		if r.MatchesOf != nil {
-			own = cmp.Or(r.MatchesOf(w.Owner), own)
+			own = cmp.Or(r.MatchesOf(owner), own)
 		}
-		w.overLimit = all+n > MaxMatches || granted[w.Owner]+n > own
+		return min(MaxMatches-all, own-granted[owner])
+	}
+	for _, w := range rules {
+		n := w.size()
+		w.overLimit = n > left(w.Owner)
 		if !w.overLimit {
 			all, granted[w.Owner] = all+n, granted[w.Owner]+n
+		}
+	}
+	for _, w := range rules { // A new owner has no matches of quiet queries, and would otherwise judge none of them.
+		if w.overLimit {
+			w.room = min(max(w.queries-len(w.selected), 0), left(w.Owner))
+			all, granted[w.Owner] = all+w.room, granted[w.Owner]+w.room
 		}
 	}
 }

@@ -41,6 +41,7 @@ type rule struct {
 	selected  map[string]selection // by query
 	queries   int                  // that its subscriber follows
 	overLimit bool
+	room      int    // for matches, while it is over the limit
 	standIn   string // the query that lacks data for all that the rule has no room for
 	sending
 

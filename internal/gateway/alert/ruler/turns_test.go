@@ -90,7 +90,7 @@ func TestALargeTableIsJudgedAlikeOnOneCoreAndOnMany(t *testing.T) {
 	}
 }
 
-func TestRulesThatComeToMatchTooManyQueriesKeepNoStatesForThem(t *testing.T) {
+func TestRulesThatComeToMatchTooManyQueriesKeepStatesOnlyForThoseThatFit(t *testing.T) {
 	w := newWorld(t, numbered(50)...)
 	owner := w.startOwner()
 	owner.ruler.MatchesOf = func(string) int { return 60 }
@@ -98,7 +98,7 @@ func TestRulesThatComeToMatchTooManyQueriesKeepNoStatesForThem(t *testing.T) {
 	w.addRule("second", api.Rule{})
 	w.Run(time.Minute)
 	second, _ := owner.ruler.Alert("second")
-	if n := w.expect("NoData firing")[0]; n.Labels["rule"] != "second" || *second.Matches != (api.Matches{NoData: 1}) {
+	if n := w.expect("NoData firing")[0]; n.Labels["rule"] != "second" || *second.Matches != (api.Matches{Normal: 10, NoData: 1}) {
 		t.Errorf("got %+v, with %+v", n, second.Matches)
 	}
 	w.put(control.RulePrefix+"first", nil)
@@ -117,5 +117,21 @@ func BenchmarkALargeTable(b *testing.B) {
 	m.Run(time.Minute)
 	for b.Loop() {
 		m.Run(refreshS * s)
+	}
+}
+
+func TestANewOwnerJudgesAsManyQueriesOfALargeRuleAsFit(t *testing.T) {
+	w := newWorld(t, numbered(8)...)
+	w.startOwner()
+	w.addRule("jam", api.Rule{})
+	w.Run(5 * s)
+	w.hosts[0].Kill()
+	w.matchesOf = func(string) int { return 5 }
+	w.startOwner()
+	w.Run(10 * s)
+	w.flap(1)
+	w.Run(5 * s)
+	if n := w.episodes(); n != 5 {
+		t.Errorf("%d of 8 queries had their alerts, with room for 5", n)
 	}
 }
