@@ -168,6 +168,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 
 | entry | decision |
 |---|---|
+| [What the fixes of 0.11.0 cost](cost-of-the-fixes-0.11.md) | `city` is as before. On `depot` the slowest answer is later, and mergers take a tenth more CPU. |
 | [Bugs](bugs) | One file for each bug that was found since 0.3.0, fixed or not. |
 | [What the fixes cost](cost-of-the-fixes.md) | They are kept, for some more cores, and for a wait or an operator's word after some faults. |
 | [What the fixes of 0.9.0 cost](cost-of-the-fixes-in-0.9.md) | No time or cores that were measured, but longer waits for health, and shedding in place of loss. |
