@@ -3,6 +3,7 @@ package gateway
 import (
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -79,4 +80,14 @@ func TestAMergerThatHasNotHeardOfAMaskIsNotBelievedAboutTheLateReadingsOfItsSeco
 			t.Errorf("the window that ends %d s before the mask may be masked: %v", firstSeconds.From-end, got)
 		}
 	}
+}
+
+func TestAMaskCostsNoAnswersToAHomeThatLentOnlyLater(t *testing.T) {
+	known.Bug(t, "a-mask-costs-a-former-lender-its-answers")
+	h, _, _ := begin(t)
+	h.maskFirstSeconds(1)
+	h.applyView(&view.Update{Groups: view.Changes[city.StationID, view.Group]{Put: map[city.StationID]view.Group{0: {Destinations: []city.StationID{1}}}}})
+	h.restart()
+	h.until(13)
+	h.expect(h.subscribe(Subscription{}), "q ok 1-10")
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -287,4 +288,35 @@ func TestAWindowHasItsCohortsAsSoonAsAFloodOfDelayedReadingsHasLeftIt(t *testing
 	}
 	w.run(15)
 	w.wantComplete(r, 16, 32, prompt)
+}
+
+func TestASurgeOfDelayedReadingsCostsFewQueriesTheirWindowsAtOnce(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-surge-drops-every-open-window-at-once")
+	const queries = 20
+	w := newBusyHarness(t, 140)
+	for i := range queries {
+		w.addQuery(view.Query{Spec: view.Spec{Area: rectangle(-float64(i), 0, 12, 12), Window: 60, Refresh: 10, NoHistory: true}})
+	}
+	w.run(150)
+	for _, h := range w.hosts {
+		o := h.merger.engines[0].opening
+		o.room = o.store.Size() * 3 / 2
+		if h.openQueries() != queries || h.recounts() > 0 {
+			t.Fatalf("before the surge %d queries are open, and %v were counted again", h.openQueries(), h.recounts())
+		}
+	}
+	usual := w.drawAges
+	w.drawAges = func(arrival reading.Second) []int { return slices.Repeat(usual(arrival), 20) }
+	for second := range 100 {
+		if second == 40 {
+			w.drawAges = usual
+		}
+		a, b := w.hosts["a"].recounts(), w.hosts["b"].recounts()
+		w.run(1)
+		a, b = w.hosts["a"].recounts()-a, w.hosts["b"].recounts()-b
+		if min(a, b) > queries/4 {
+			t.Fatalf("in second %d of the surge, the mergers dropped the windows of %v and %v queries of %d", second, a, b, queries)
+		}
+	}
 }

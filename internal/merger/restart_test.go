@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -185,5 +186,30 @@ func TestARestartedMergerGetsReadyWithOrWithoutAFormerBorrower(t *testing.T) {
 		if err := w.hosts["a"].merger.Ready(w.hosts["a"].clock()); err != nil {
 			t.Errorf("the borrower is gone: %v; %v", isGone, err)
 		}
+	}
+}
+
+func TestARestartedMergerTakesANetworksWindowsFromItsPartner(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-restarted-merger-counts-a-network-again")
+	fetchedAfterARestart := func(add func(*harness, *tableAudit)) int {
+		w, a := newNetworkHarness(t, options{seed: 1}, 0)
+		w.start("b")
+		w.putLayout(1, []string{"a", "b"})
+		add(w, a)
+		w.run(130)
+		w.fetchedFrames = 0
+		w.outage("a", 1)
+		w.run(20)
+		if err := w.hosts["a"].merger.Ready(w.hosts["a"].clock()); err != nil {
+			t.Fatal(err)
+		}
+		return w.fetchedFrames
+	}
+	spec := view.Spec{Area: everywhere, Window: 120, Refresh: 10, NoHistory: true}
+	forArea := fetchedAfterARestart(func(w *harness, _ *tableAudit) { w.addQuery(view.Query{Spec: spec}) })
+	forNetwork := fetchedAfterARestart(func(_ *harness, a *tableAudit) { a.addQuery(spec) })
+	if forNetwork > 2*forArea {
+		t.Errorf("it fetched %d frames for a network, and %d for an area with the same window", forNetwork, forArea)
 	}
 }

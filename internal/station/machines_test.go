@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -63,6 +64,16 @@ func TestAResendIsSettledAfterTwoMachinesAreEmptiedInTurn(t *testing.T) {
 
 func TestAResendIsUnknownAndNeverLateAfterTheMachineThatSavedAloneIsEmptied(t *testing.T) {
 	t.Parallel()
+	resendAfterTheMachineThatSavedAloneIsEmptied(t, reading.Unknown)
+}
+
+func TestAResendIsSettledAfterTheMachineThatSavedAloneIsEmptied(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "resends-stay-with-the-machine-that-saved-alone")
+	resendAfterTheMachineThatSavedAloneIsEmptied(t, reading.Saved)
+}
+
+func resendAfterTheMachineThatSavedAloneIsEmptied(t *testing.T, want reading.Status) {
 	c := newCluster(t, 1, func(f *city.File) { f.ResendHorizonS = 120 })
 	first, second := c.nodes[:3], c.nodes[3:]
 	for _, n := range c.nodes {
@@ -91,5 +102,5 @@ func TestAResendIsUnknownAndNeverLateAfterTheMachineThatSavedAloneIsEmptied(t *t
 		n.start()
 	}
 	c.awaitHealth(20 * sec)
-	c.nodes[0].want(readings, reading.Unknown)
+	c.nodes[0].want(readings, want)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -99,4 +100,53 @@ func TestAClosedEpochKeepsNoEntriesInMemory(t *testing.T) {
 		}
 	}
 	members[0].want(readings, reading.Saved, reading.Late)
+}
+
+// newLateFeed returns a cluster whose first group has saved late readings for ten minutes, and the oldest of those.
+func newLateFeed(t *testing.T) (*cluster, reading.Reading) {
+	c := newCluster(t, 1, func(f *city.File) { f.LateS = 3600 })
+	sender := c.others(c.members(0)...)[0]
+	c.Run(3 * sec)
+	oldest := c.newVehicle(0, c.Millis()-2500)
+	sender.want([]reading.Reading{oldest}, savedDelayed)
+	c.Every(sec, func() { sender.offer(c.newVehicle(0, c.Millis()-2500)) })
+	c.Run(600 * sec)
+	for _, n := range c.nodes {
+		n.WorkTime = 70 * ms // for each read of arrivals, where a busy group's takes far longer
+	}
+	c.Run(5 * sec)
+	sender.want([]reading.Reading{oldest}, savedDelayed)
+	return c, oldest
+}
+
+func TestANewWriterTellsAnOldRepeatWithinTwoSeconds(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-change-of-writer-rebuilds-the-index")
+	c, oldest := newLateFeed(t)
+	sender := c.others(c.members(0)...)[0]
+	c.members(0)[0].kill()
+	c.Run(2 * sec)
+	sender.want([]reading.Reading{c.newVehicle(0, c.Millis()-2500)}, savedDelayed)
+	sender.want([]reading.Reading{oldest}, savedDelayed)
+}
+
+func TestTheLeadGoesBackOnlyToAStationThatCanTellOldRepeats(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-change-of-writer-rebuilds-the-index")
+	c, oldest := newLateFeed(t)
+	usual, sender := c.members(0)[0], c.others(c.members(0)...)[0]
+	isTold := func() bool {
+		got := sender.offer(oldest)
+		c.await(9*sec, "an ack", func() bool { return *got != nil })
+		return (*got)[0].Plain() == reading.Saved
+	}
+	usual.kill()
+	c.Run(2 * sec)
+	c.await(60*sec, "the stand-in's refill", isTold)
+	usual.start()
+	for began := c.Elapsed(); c.Elapsed() < began+60*sec; c.Run(250 * ms) {
+		if !isTold() {
+			t.Fatalf("%v after the start of %s, %s writes, and a saved reading is unknown again", c.Elapsed()-began, usual.Name, c.members(0)[0].Name)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -171,4 +172,26 @@ func TestTwoBansInALongFirstGraceLoseNoSavedReading(t *testing.T) {
 	}
 	c.Run(60 * sec)
 	c.auditSaved(0, saved[len(saved)-1].Second())
+}
+
+func TestABanDoesNotEndALongFirstGrace(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-close-without-resumption-ends-a-grace")
+	c := newRing(t, 1, withLongGrace)
+	waiting := c.someReadings(1)
+	c.nodes[2].powerOff()
+	c.ask(control.Request{Ban: &control.Ban{Node: c.nodes[2].Name}})
+	c.Run(15 * sec)
+	c.nodes[3].wantSaved(waiting)
+}
+
+func TestAQuickRestartDoesNotShortenALaterGrace(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-close-without-resumption-ends-a-grace")
+	c := newRing(t, 1, func(f *city.File) { f.LateS = 10 })
+	c.Run(15 * sec)
+	c.powerCut()
+	c.awaitEpoch(0, 2)
+	aSecondLeft := c.newVehicle(0, c.Millis()-9500)
+	c.nodes[0].want([]reading.Reading{aSecondLeft}, savedDelayed)
 }

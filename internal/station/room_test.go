@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/limits"
@@ -237,4 +238,25 @@ func TestABurstOfResendsOnANarrowUplinkHasNoLiveReadingShed(t *testing.T) {
 		router.offer(c.lot(100, c.Millis()-4000)...)
 	}
 	router.want(c.lot(1, c.Millis()), reading.Saved)
+}
+
+// The kept readings are under a hundredth of what the uplink carries before they are too late.
+func TestAStationThatWasCutOffHandsOnItsReadingsBesideASurge(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-cut-off-district-loses-kept-readings")
+	c := newCluster(t, 1, withLate)
+	sender, at, readings := c.others(c.members(0)...)[0], c.Second(), c.someReadings(300)
+	sender.stateUplink(50_000)
+	heal := c.Impair(sim.Around(sender.Name), sim.Conditions{Cut: true})
+	sender.want(readings, slices.Repeat([]reading.Status{reading.Unknown}, len(readings))...)
+	c.Every(100*ms, func() {
+		live := c.newVehicles(1000)
+		sender.Do(func(now node.Now) { sender.Offer(now, live, func([]reading.Status) {}) })
+	})
+	c.Run(3 * sec)
+	heal()
+	c.Run(time.Duration(at+44-c.Second()) * sec)
+	if saved := len(c.members(0)[0].delayedSpeeds(at)); saved != len(readings) {
+		t.Errorf("%d of %d kept readings are saved", saved, len(readings))
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -63,6 +64,12 @@ func TestASealWaitsForASilentRouterButNotForOneWhoseTrafficHasEnded(t *testing.T
 func TestAFrameWaitsForASilentBackupsSwitchButNotForASilentSpare(t *testing.T) {
 	t.Parallel()
 	checkSilentMembers(t, 2*sec)
+}
+
+func TestAFrameDoesNotWaitForASilentBackup(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-frame-waits-for-the-backup")
+	checkSilentMembers(t, 503*ms)
 }
 
 func checkSilentMembers(t *testing.T, withoutTheBackup time.Duration) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -76,8 +77,7 @@ func TestAResendIsSettledWhileBothOfItsPairAreAway(t *testing.T) {
 	c.nodes[2].want(saved, reading.Saved)
 }
 
-func TestARestartedSpareCallsAResendUnknownUntilOneOfItsPairIsBack(t *testing.T) {
-	t.Parallel()
+func restartTheSpareOfADeadPair(t *testing.T) (*cluster, []reading.Reading) {
 	c := newRing(t, 1)
 	saved := c.someReadings(1)
 	c.nodes[2].want(saved, reading.Saved)
@@ -86,6 +86,12 @@ func TestARestartedSpareCallsAResendUnknownUntilOneOfItsPairIsBack(t *testing.T)
 	c.nodes[1].powerOff()
 	c.nodes[2].kill()
 	c.nodes[2].start()
+	return c, saved
+}
+
+func TestARestartedSpareCallsAResendUnknownUntilOneOfItsPairIsBack(t *testing.T) {
+	t.Parallel()
+	c, saved := restartTheSpareOfADeadPair(t)
 	c.Run(10 * sec)
 	c.nodes[2].want(saved, reading.Unknown)
 	c.nodes[0].start()
@@ -158,4 +164,12 @@ func TestWhatACutOffStationHasKeptOutlivesItsRestart(t *testing.T) {
 	if len(home.delayedOf(at)) == 1 && home.delayedOf(at)[0].Vehicle > 3 {
 		t.Errorf("it was handed on only after %d s", home.delayedOf(at)[0].Vehicle)
 	}
+}
+
+func TestAResendIsSettledByARestartedSpareWhileBothOfItsPairAreAway(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "only-the-pair-can-settle-a-resend")
+	c, saved := restartTheSpareOfADeadPair(t)
+	c.Run(25 * sec)
+	c.nodes[2].want(saved, reading.Saved)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -162,4 +163,18 @@ func TestARouterWhoseViewIsBehindFollowsAStationThatHasComeBack(t *testing.T) {
 	got := behind.offer(c.lot(1, c.Millis())...)
 	c.Run(3 * sec)
 	expect(t, got, reading.Saved)
+}
+
+func TestADiskThatStaysSlowDelaysFramesOnlyOnce(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-slow-disk-is-tried-again-and-again")
+	c := newRing(t, 1)
+	c.drive(c.stations(3, 4)...)
+	c.Run(5 * sec)
+	c.mustHaveBeenPrompt(520 * ms)
+	c.nodes[0].WorkTime = sec
+	c.Run(5 * sec)
+	c.first = c.Second() // Its groups have switched by now.
+	c.Run(90 * sec)
+	c.mustHaveBeenPrompt(620 * ms)
 }

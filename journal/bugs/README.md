@@ -175,7 +175,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [The frames of a spare that was cut off stayed on its disk alone after the pair had died](a-cut-off-spares-frames-stay-on-one-disk.md)
 - [Digests that a killed process had never synced counted as saved](digests-that-were-never-synced-counted-as-saved.md)
 - [The notes of a few stations stopped other groups after a power cut](a-few-stations-notes-stopped-other-groups.md)
-- [Days of restarts make a group's row too large for the store](days-of-restarts-outgrow-a-row.md) **A limit.**
+- [Days of restarts make a group's row too large for the store](days-of-restarts-outgrow-a-row.md) **Open.**
 - [Seconds stay in doubt if two members die for good](two-deaths-leave-seconds-in-doubt.md) **A limit.**
 - [The archive gave up the readings of members that had died in turn](members-that-died-in-turn-were-given-up.md)
 - [Later frames were never made of seconds that stayed in doubt beyond the retention](later-frames-of-old-seconds-in-doubt-were-never-made.md)
@@ -316,7 +316,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [An outage in an epoch's first second marked no earlier ones](an-outage-in-a-hand-over-marked-no-earlier-seconds.md)
 - [A mask had two meanings](a-mask-had-two-meanings.md)
 - [A mask of one group hides every group's history](a-mask-hides-every-groups-history.md) **Open.**
-- [`vehicles` was less exact than the reference stated](vehicles-was-less-exact-than-stated.md)
+- [`vehicles` was less exact than the reference stated](vehicles-was-less-exact-than-stated.md) **Open.**
 - [A dead source looks like an empty road](a-dead-source-looks-like-an-empty-road.md) **Open.**
 - [A Kafka source that fell behind kept its lease](a-source-that-fell-behind-kept-its-lease.md)
 - [A GTFS bridge whose output was not read kept its lease](a-blocked-bridge-kept-its-lease.md)
@@ -370,7 +370,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [With later graces, an import beside archived time counted readings twice, or not at all](imports-beside-archived-time-were-miscounted.md)
 - [A missing daily file was an empty road if the clocks went forward that day](missing-short-day-was-an-empty-road.md)
 - [The status called slow disks lost, and showed no late readings](the-status-called-slow-disks-lost.md)
-- [`observed` can be far too low](observed-can-be-far-too-low.md) **A limit.**
+- [`observed` can be far too low](observed-can-be-far-too-low.md) **Open.**
 - [One feed that is shed hides among the others](one-shed-feed-hides-among-the-others.md)
 - [One dead station counts as many](one-dead-station-counts-as-many.md)
 - [One fast car raised an alarm for missing data](one-fast-car-raised-an-alarm-for-missing-data.md)
@@ -488,7 +488,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Webhooks with a space in the query, or a disguised dot segment, were accepted](webhooks-with-hidden-segments.md)
 - [The name of a GTFS feed's lease showed its path](a-lease-showed-its-feeds-path.md)
 - [One token can fill the list of sources](one-token-can-fill-the-list-of-sources.md)
-- [A flood through the staff's proxy stops their sign-ins](a-flood-through-a-proxy-stops-sign-ins.md) **A limit.**
+- [A flood through the staff's proxy stops their sign-ins](a-flood-through-a-proxy-stops-sign-ins.md) **Open.**
 - [A stolen former member can forge a frame that has no chain](a-former-member-can-forge-a-frame-without-a-chain.md) **A limit.**
 - [A banned station that ran on was still believed](a-banned-station-was-still-believed.md)
 - [A cluster that was restored from a backup accepted a banned station](bans-were-in-no-backup.md)
@@ -567,7 +567,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A station with a full disk kept its seats, and counted as a copy](a-full-disk-counted-as-a-copy.md)
 - [A log that reached its quota never sealed again](a-full-log-never-sealed.md)
 - [A group whose three members have all moved saves nothing for an hour](a-group-that-has-moved-waits-for-its-autonomy.md) **Open.**
-- [On two machines a group depends on one of its members, and on one of several nothing is saved](no-stand-in-while-a-third-machine-is-down.md) **A limit.**
+- [On two machines a group depends on one of its members, and on one of several nothing is saved](no-stand-in-while-a-third-machine-is-down.md) **Open.**
 - [An epoch whose members were lost in its hand-over kept stations unhealthy for good](an-ended-epoch-was-never-fenced.md)
 - [A station that could only send kept its seats](a-station-that-could-only-send-kept-its-seats.md)
 - [A station that returned during a hand-over to its stand-in lost its seats](a-returning-station-lost-its-seats-to-its-stand-in.md)
@@ -578,10 +578,10 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [One message of over 256 KiB cut off a whole fleet's MQTT bridge](one-large-message-cut-off-a-bridge.md)
 - [A new layout needs room for every window twice](a-new-layout-needs-room-for-every-window-twice.md)
 - [A new layout suspended every query of a merger that was 60% full](a-new-layout-suspended-every-query.md)
-- [A new leader could not choose between two stations' clocks](a-new-leader-cannot-choose-between-two-clocks.md) **A limit.**
+- [A new leader could not choose between two stations' clocks](a-new-leader-cannot-choose-between-two-clocks.md) **Open.**
 - [A young cluster's questions waited for a store that hung](a-young-clusters-questions-waited-for-the-store.md)
 - [Clocks that leap and come back stop the saving for as long as the leap](clocks-that-leap-stop-the-saving.md) **Open.**
-- [Stations whose slow clocks are put right stay slow until the centre's are](stations-stay-slow-with-the-centre.md) **A limit.**
+- [Stations whose slow clocks are put right stay slow until the centre's are](stations-stay-slow-with-the-centre.md) **Open.**
 - [A false leap that the senders shared was followed](a-leap-that-senders-shared-was-followed.md)
 - [Stations whose clocks were put right in turn kept each other slow while no coordinator led](stations-put-right-in-turn-kept-each-other-slow.md)
 - [A station with an empty disk is unhealthy for minutes on narrow uplinks](an-empty-disk-fills-slowly-over-narrow-uplinks.md) **A limit.**
@@ -596,6 +596,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Late answers
 
+- [A disk that stays slow delays answers again and again](a-slow-disk-is-tried-again-and-again.md) **Open.**
+- [A station reads and checks whole frames to give one street](a-fetch-of-one-street-reads-whole-frames.md) **Open.**
 - [A whole piece of the archive waited for seconds that could not bear on it](a-whole-piece-waited-for-earlier-doubt.md)
 - [Windows over an outage wait for a shard's move](an-outage-during-a-move-waits-for-the-move.md)
 - [A writer that returned packed its first frame by old orders](a-returning-writer-packed-by-old-orders.md)
@@ -606,12 +608,12 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A rule was judged by a query that had been changed](a-rule-was-judged-by-an-old-query.md)
 - [A restarted member is of no use to its group for 5 s](a-restarted-member-waits-for-a-hand-over.md) **A limit.**
 - [A close ends a long first grace](a-close-ends-a-long-first-grace.md)
-- [A close that does not resume its epoch ends a grace early](a-close-without-resumption-ends-a-grace.md) **A limit.**
+- [A close that does not resume its epoch ends a grace early](a-close-without-resumption-ends-a-grace.md) **Open.**
 - [A resumed epoch held up the next hand-over](a-resumed-epoch-held-up-a-hand-over.md)
-- [Missing bins wait behind those that are in doubt](remakes-wait-for-seconds-in-doubt.md) **A limit.**
+- [Missing bins wait behind those that are in doubt](remakes-wait-for-seconds-in-doubt.md) **Open.**
 - [A group can save nothing for 6 s after its members have returned](an-outage-outlasts-its-members-return.md)
 - [A reading of a second in doubt holds up the acknowledgement of its batch](a-second-in-doubt-holds-up-a-batch.md)
-- [A frame waits for one particular backup](a-frame-waits-for-the-backup.md) **A limit.**
+- [A frame waits for one particular backup](a-frame-waits-for-the-backup.md) **Open.**
 - [A store that had gone back ran ahead, and the right one then raised the alarm](a-store-that-had-gone-back-ran-ahead.md)
 - [A writer that heard nothing kept its place](a-deaf-writer-kept-its-place.md)
 - [A writer took more than its uplink carries](a-writer-took-more-than-its-uplink-carries.md)
@@ -694,6 +696,9 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Other broken promises
 
+- [Each change of writer rebuilds the index of repeats, and the lead goes back too soon](a-change-of-writer-rebuilds-the-index.md) **Open.**
+- [A surge of late readings makes both mergers drop nearly every window at once](a-surge-drops-every-open-window-at-once.md) **Open.**
+- [A restarted merger counts a network's windows again from the stations](a-restarted-merger-counts-a-network-again.md) **Open.**
 - [One tab in a street's name, and no network could be made](tab-in-a-street-name.md)
 - [Removed machines rejoined under their systemd unit](removed-machines-rejoined-under-systemd.md)
 - [Refused maps were stored, past the token's quota](refused-maps-were-stored.md)
@@ -731,7 +736,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A raise of `late_s` made expired readings `unknown`](a-raise-made-expired-readings-unknown.md)
 - [The first episode of a long outage was posted among later ones](the-first-episode-of-an-outage-lost-its-turn.md)
 - [A removed history got its last bins back](late-bins-brought-a-removed-history-back.md)
-- [Seats move after all stations are healthy](seats-move-after-all-are-healthy.md) **A limit.**
+- [Seats move after all stations are healthy](seats-move-after-all-are-healthy.md) **Open.**
 - [An absent store got a network's query suspended](an-absent-store-suspended-a-networks-query.md)
 - [After a long outage, bins waited for the hourly mending](bins-waited-for-the-hourly-mending.md)
 - [A rotten file of the archive hid readings that the stations still had](a-rotten-file-hid-what-the-stations-had.md)
@@ -751,7 +756,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A banned station stayed silent for good](a-banned-station-stayed-silent.md)
 - [A distant station that begins to feed a group is called silent](a-new-distant-feeder-is-called-silent.md)
 - [A cluster that stood by adopts too few bins](a-cluster-that-stood-by-adopts-too-few-bins.md)
-- [A cut-off district loses readings in spite of later graces](a-cut-off-district-loses-kept-readings.md) **A limit.**
+- [A cut-off district loses readings in spite of later graces](a-cut-off-district-loses-kept-readings.md) **Open.**
 - [An export could not be resumed once one of its queries was deleted](a-deleted-query-kept-an-export-from-resuming.md)
 - [A query that matched again repeated a window after a failover without positions](a-window-came-in-two-gaps.md)
 - [A gap told of a deletion that had not happened](a-gap-told-of-a-deletion-that-never-was.md)
@@ -794,8 +799,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Kept readings waited behind those of seconds in doubt](kept-readings-waited-behind-seconds-in-doubt.md)
 - [A body over a token's limit got a broken connection in place of 413](large-body-broke-the-connection.md)
 - [One unreadable piece stopped the compaction of all later stations](one-bad-piece-stopped-compaction.md)
-- [A resend is unknown while both logs of its second are away](only-the-pair-can-settle-a-resend.md) **A limit.**
-- [Only the machine that saved a second alone can settle its resends](resends-stay-with-the-machine-that-saved-alone.md) **A limit.**
+- [A resend is unknown while both logs of its second are away](only-the-pair-can-settle-a-resend.md) **Open.**
+- [Only the machine that saved a second alone can settle its resends](resends-stay-with-the-machine-that-saved-alone.md) **Open.**
 - [A lost machine could not be drained if only two stations were left](a-lost-machine-could-not-be-drained.md)
 - [An ack's code may not count a grace that is being added](an-ack-may-not-count-an-added-grace.md)
 - [`add-streets` with other flags marked good streets as mixed](other-flags-marked-streets-as-mixed.md)
@@ -819,7 +824,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A backfill was not made again after the store was put back from a backup](a-backfill-was-not-made-again-in-an-older-store.md)
 - [Gateways read a whole grace of frames to see whether the cluster was idle](the-idle-probe-read-a-whole-grace.md)
 - [Idle time that no gateway noted is not adopted](idle-time-that-nobody-noted.md)
-- [A mask costs answers to a home that lent at another time](a-mask-costs-a-former-lender-its-answers.md) **A limit.**
+- [A mask costs answers to a home that lent at another time](a-mask-costs-a-former-lender-its-answers.md) **Open.**
 
 ## Faulty test
 

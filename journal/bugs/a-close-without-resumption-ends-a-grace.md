@@ -1,6 +1,6 @@
 # A close that does not resume its epoch ends a grace early
 
-**A limit,** which costs readings that were never confirmed. The tests that were expected to fail are replaced, as the last paragraph says.
+**Open.** It costs readings that were never confirmed. It was called a limit for a time, as the last paragraphs say.
 
 **It was open.** Lost readings, which had not been confirmed. No status or count is wrong.
 
@@ -18,4 +18,6 @@ That leaves one disk, and saved readings are in doubt for good (`TestTwoBansInAL
 
 **Test.** `TestABanDoesNotEndALongFirstGrace` and `TestAQuickRestartDoesNotShortenALaterGrace` in internal/station are expected to fail.
 
-**How it ended.** `late` is then true, and a sender that keeps such readings needs a later grace. `TestAReadingWhoseLongFirstGraceABanHasEndedIsCalledLate` and `TestAQuickRestartShortensALaterGraceByThreeSecondsAtMost` hold that.
+**Why it was called a limit.** `late` is then true, and a sender that keeps such readings needs a later grace. `TestAReadingWhoseLongFirstGraceABanHasEndedIsCalledLate` and `TestAQuickRestartShortensALaterGraceByThreeSecondsAtMost` hold that.
+
+**Open again.** Both cases have a fix that is untried. `TestABanDoesNotEndALongFirstGrace` and `TestAQuickRestartDoesNotShortenALaterGrace` are back, and are expected to fail.

@@ -1,6 +1,6 @@
 # A cut-off district loses readings in spite of later graces
 
-**A limit,** which costs readings that were never confirmed. The tests that were expected to fail are replaced, as the last paragraph says.
+**Open.** It costs readings that were never confirmed. It was called a limit for a time, as the last paragraphs say.
 
 **It was open** under surges that fill its uplinks. The readings were never called saved.
 
@@ -16,4 +16,6 @@ That costs a station that cannot reach a group a synced file in each round, and 
 **Test.** `TestWhatACutOffStationHasKeptOutlivesItsRestart`, `TestACutOffStationKeepsMoreThanItsMemoryHolds` and `TestAKeptReadingIsDroppedOnceItsSenderHasSavedIt` in internal/station.
 `TestADistrictThatIsCutOffUnderSurgesLosesNoReadingWithLaterGraces` in cmd/gridline-lab is expected to fail, but depends on real time and so may pass.
 
-**How it ended.** Those readings were `unknown`, so their senders still have them. `TestADistrictThatIsCutOffUnderSurgesLosesOnlyReadingsThatItCalledUnknown` holds that.
+**Why it was called a limit.** Those readings were `unknown`, so their senders still have them. `TestADistrictThatIsCutOffUnderSurgesLosesOnlyReadingsThatItCalledUnknown` holds that.
+
+**Open again.** A share of the uplink was never tried. `TestAStationThatWasCutOffHandsOnItsReadingsBesideASurge` in internal/station is expected to fail: 1 of 300 kept readings is saved, and all are without the surge. It is simulated, so it stands in for the test that depended on real time.

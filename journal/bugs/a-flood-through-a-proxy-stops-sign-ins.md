@@ -1,6 +1,6 @@
 # A flood through the staff's proxy stops their sign-ins
 
-**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+**Open.** It costs only time. It was called a limit for a time, as the last paragraphs say.
 
 **It was open,** only with a provider that does not allow `code id_token`.
 
@@ -27,4 +27,6 @@ Beginning a sign-in and checking a signature need only what the provider publish
 
 **Test.** `TestStaffSignInThroughKeycloak` signs in during a flood from the same address. Also `TestNoFloodUsesUpTheAllowanceOfAnAccountThatIsVouchedFor`, `TestAFloodOfBeginningsAndFalseVouchersCostsTheProviderLittle`, `TestAFloodThroughAListedProxyKeepsNobodyElseOut` and `TestOnlyListedProxiesAreBelieved`. `TestAFloodLeavesRoomForPeopleBehindTheSameProxy` shows what is left.
 
-**How it ended.** Floods need a firewall, and tokens work meanwhile. `TestPeopleBehindTheSameProxyAsAFloodSignInOnceItHasEnded` holds that it ends with the flood.
+**Why it was called a limit.** Floods need a firewall, and tokens work meanwhile. `TestPeopleBehindTheSameProxyAsAFloodSignInOnceItHasEnded` holds that it ends with the flood.
+
+**Open again.** The tester rejected the proof. `TestAFloodLeavesRoomForPeopleBehindTheSameProxy` is back, and is expected to fail. It asks the limiter, so a fix that passes the limiter by must move it to a whole sign-in.

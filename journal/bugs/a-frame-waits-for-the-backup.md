@@ -1,6 +1,6 @@
 # A frame waits for one particular backup
 
-**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+**Open.** It costs only time. It was called a limit for a time, as the last paragraphs say.
 
 Raft had either follower promise a frame before the grace ended. A pair asks its one backup afterwards, and has to switch if that is slow.
 Five tests were given wider limits for that. An [independent review](../checks-reviewed.md) put the old ones back beside them. In the simulation:
@@ -20,4 +20,6 @@ Tests: `TestFramesDoNotWaitForDisksOverSlowLinks`, `TestReadingsThatComeAroundTh
 `TestAFrameOverSlowLinksWaitsForNoRoundTrip`, `TestAFrameOfReadingsAroundTheEndOfTheGraceWaitsForOneCommitOnly` and `TestAFrameDoesNotWaitForASilentBackup` hold Raft's, and are expected to fail.
 Two others have met Raft's limits again since a group's members are [in step](../one-poller.md#members-in-step).
 
-**How it ended.** It is the price of pairs. The three tests of the pair's figures stay, and the three of Raft's are gone.
+**Why it was called a limit.** It is the price of pairs. The three tests of the pair's figures stay, and the three of Raft's are gone.
+
+**Open again.** A quicker switch from a silent backup was never tried. `TestAFrameDoesNotWaitForASilentBackup` is back, and is expected to fail.

@@ -1,6 +1,6 @@
 # A group whose three members have all moved saves nothing for an hour
 
-**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+**Open** after a stop in order, and a limit after a crash. It costs only time.
 
 **It was open** for other machines that have neither an old one's id nor the folder of a station that stopped in order. Nothing is saved meanwhile.
 

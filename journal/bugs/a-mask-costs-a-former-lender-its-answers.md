@@ -1,6 +1,6 @@
 # A mask costs answers to a home that lent at another time
 
-**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+**Open.** It costs only time. It was called a limit for a time, as the last paragraphs say.
 
 **It was open.**
 
@@ -14,4 +14,6 @@
 
 **Test:** `TestAMaskCostsNoAnswersToAHomeThatLentOnlyLater`.
 
-**How it ended.** The gaps are true notices. `TestAMaskGivesGapsToAHomeThatLentAtAnotherTime` holds that.
+**Why it was called a limit.** The gaps are true notices. `TestAMaskGivesGapsToAHomeThatLentAtAnotherTime` holds that.
+
+**Open again.** No fix was tried. `TestAMaskCostsNoAnswersToAHomeThatLentOnlyLater` is back, and is expected to fail. Once the view says when a home lent, the test's row must say so too.

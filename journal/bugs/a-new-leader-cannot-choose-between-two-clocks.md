@@ -1,6 +1,6 @@
 # A new leader could not choose between two stations' clocks
 
-**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+**Open.** It costs only time. It was called a limit for a time, as the last paragraphs say.
 
 **It was open** if both stations have restarted too, and the centre runs on their machines. Nothing is saved until the clock or the third station is put right.
 
@@ -27,4 +27,6 @@ The leader could seal by the earlier clock, and call those seconds not observed.
 `TestOneWrongClockOfTwoDoesNotStopTheSavingAfterAMinuteWithoutALeader` and `TestASlightlySlowClockOfTwoDoesNotStopTheSavingAfterAFailover` there show the longer outages.
 `TestACentreWithAClockOfItsOwnChoosesBetweenTwoStationsAfterAPowerCut` and `TestAClockThatIsBehindTheStoreLosesToTheOtherAfterAPowerCut` show the restarts. `TestOneWrongClockOfTwoMachinesDoesNotStopTheSavingAfterAPowerCut` is expected to fail.
 
-**How it ended.** `TestTwoMachinesWhoseClocksDisagreeAfterAPowerCutSaveOnceAThirdStartsOrTheClockIsSet` holds what the status says, and both ways out.
+**Why it was called a limit.** `TestTwoMachinesWhoseClocksDisagreeAfterAPowerCutSaveOnceAThirdStartsOrTheClockIsSet` holds what the status says, and both ways out.
+
+**Open again.** The review rejected the proof that saving must stop. `TestOneWrongClockOfTwoMachinesDoesNotStopTheSavingAfterAPowerCut` is back, and is expected to fail.

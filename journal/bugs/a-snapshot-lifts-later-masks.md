@@ -1,6 +1,6 @@
 # A snapshot of the whole cluster lifted the masks that were set after it
 
-**Fixed** in 0.10.0, as the last part says. The rest is as it stood in 0.9.0.
+**Open** for an unmarked snapshot while the store is away, and otherwise fixed in 0.10.0, as the last parts say. The rest is as it stood in 0.9.0.
 
 **Found by** an independent test of snapshots.
 

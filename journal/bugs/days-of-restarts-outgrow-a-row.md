@@ -1,6 +1,6 @@
 # Days of restarts make a group's row too large for the store
 
-**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+**Open.** It costs only time. It was called a limit for a time, as the last paragraphs say.
 
 **Fixed** for the store, and it was open for the row that nodes are sent. A tester found it by reading, and another measured it.
 
@@ -22,4 +22,6 @@ Not tried: to send only the epochs that a node lacks. Partial views and the shar
 
 **Tests.** `TestARowFitsTheStoreAfterAWeekOfRestarts` in internal/coordinator/epochs, and `TestAGroupIsAsBeforeOrAsAfterACommitThatIsCutShort` in internal/coordinator/state. `TestARowReachesANarrowUplinkAfterAWeekOfRestarts` is expected to fail.
 
-**How it ended.** Draining such a station ends the growth. The test of the row in the store stays, and that of the uplink is gone.
+**Why it was called a limit.** Draining such a station ends the growth. The test of the row in the store stays, and that of the uplink is gone.
+
+**Open again.** No fix of the rest was tried. `TestARowReachesANarrowUplinkAfterAWeekOfRestarts` is back, and is expected to fail. It takes the row's size for what is sent, so a fix that sends less of the row must have it count that.

@@ -1,6 +1,6 @@
 # On two machines a group depends on one of its members, and on one of several nothing is saved
 
-**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+**Open.** It costs only time. It was called a limit for a time, as the last paragraphs say.
 
 **It was open.** Broken promises about time. No answer is wrong, and no saved reading is lost. It is the price of two fixes of lost data, on [three machines](a-stand-in-shared-a-machine.md) and on [two](on-two-machines-one-lost-disk-loses-readings.md), which stay because that was worse.
 
@@ -29,4 +29,6 @@ Saying `saved` loses a reading to one bad disk in that run. Never saying it brea
 So are `TestOnTwoMachinesARestartStopsNoGroup`, in which a restart of the lone member stops its groups for about 5 s, and `TestOneMachineGoesOnWithoutAStoppedStationUnderAnotherName`.
 `TestOthersStandInWhileOneOfThreeMachinesIsDown`, `TestTheSpareOfAGroupOnTwoMachinesReplacesTheMemberBesideIt` and `TestGroupsSaveAgainWhenTwoMembersAreLostWhileOneOfThreeMachinesIsDown` show what is mended.
 
-**How it ended.** The times of the guarantees are for four machines or more, and the status now names the machines whose stations must be drained. `TestSavingGoesOnSoonAfterAStationsDeathWhileOneOfThreeMachinesIsDown`, `TestOneOfThreeMachinesSavesOnceTheOthersStationsAreDrained`, `TestOnTwoMachinesARestartOfTheLoneMemberStopsItsGroupBrieflyAndLeavesNoDoubt` and `TestARenamedMachineGoesOnOnceItsStoppedStationIsDrained` hold that. A standing warning below four machines was not added: most small clusters would show it for ever, and it would hide the notes that ask for an act.
+**Why it was called a limit.** The times of the guarantees are for four machines or more, and the status now names the machines whose stations must be drained. `TestSavingGoesOnSoonAfterAStationsDeathWhileOneOfThreeMachinesIsDown`, `TestOneOfThreeMachinesSavesOnceTheOthersStationsAreDrained`, `TestOnTwoMachinesARestartOfTheLoneMemberStopsItsGroupBrieflyAndLeavesNoDoubt` and `TestARenamedMachineGoesOnOnceItsStoppedStationIsDrained` hold that. A standing warning below four machines was not added: most small clusters would show it for ever, and it would hide the notes that ask for an act.
+
+**Open again.** Only the table's last row has a proof. For the third, `TestAStationsDeathCostsNoSecondWhileOneOfThreeMachinesIsDown` is back, and is expected to fail.

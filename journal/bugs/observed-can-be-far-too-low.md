@@ -1,6 +1,6 @@
 # `observed` can be far too low
 
-A limit: `observed` is promised as a floor for the area's groups. For one street it [can be too high](one-shed-feed-hides-among-the-others.md). No count is wrong.
+Open for shed readings, and a limit for outages. `observed` is promised as a floor for the area's groups. For one street it [can be too high](one-shed-feed-hides-among-the-others.md). No count is wrong.
 
 **Found by** [an independent check](../independent-check.md).
 
@@ -27,3 +27,5 @@ They still lower it where they outnumber what is known to have been saved, since
 An exact figure is possible, at the costs above, and was not built. A low one only withholds a verdict.
 
 **Test.** `TestASecondOfAnOutageCountsItsResentReadingAndStaysUnobserved`, `TestABurstOfRefusalsIsAReasonOfItsOwnAndItsFiguresHoldForAnyStreetOfItsCell`, `TestWhatIsShedInOneGraceAndSavedInTheNextCountsAgainstTheFirstAlone` and `TestWhatIsShedInALentCellIsNeverUnderstated` hold the floor. They replace tests that asked for exactly 1.
+
+**Open again** for readings that are shed and saved later, since an exact figure is possible. `TestASecondWhoseShedReadingsWereAllSavedLaterIsFullyObserved` in internal/lab/sim gets 0.5, and is expected to fail. It passes without the shedding.

@@ -1,6 +1,6 @@
 # A resend is unknown while both logs of its second are away
 
-**A limit,** which can leave a sender without a status. The tests that were expected to fail are replaced, as the last paragraph says.
+**Open.** It can leave a sender without a status. It was called a limit for a time, as the last paragraphs say.
 
 **It was open** where the spare lacks its copy. Senders may never learn a status. No count is wrong.
 
@@ -20,4 +20,6 @@ Without the first of those, two simulated overloads saved only 67% and 83% of th
 review/faults.py asks for such a lookup too, and counts a failure as expected. It cannot tell a backup from a spare,
 so `TestAResendIsSettledByTheBackupBesideADeadMemberAndAnEmptiedOne` holds the case that must not fail.
 
-**How it ended.** `unknown` is true. `TestARestartedSpareCallsAResendUnknownUntilOneOfItsPairIsBack` holds that.
+**Why it was called a limit.** `unknown` is true. `TestARestartedSpareCallsAResendUnknownUntilOneOfItsPairIsBack` holds that.
+
+**Open again.** A resend is promised the same final status, and the copy on disk is untried. `TestAResendIsSettledByARestartedSpareWhileBothOfItsPairAreAway` is back, and is expected to fail.

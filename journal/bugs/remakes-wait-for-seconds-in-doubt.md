@@ -1,6 +1,6 @@
 # Missing bins wait behind those that are in doubt
 
-**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+**Open.** It costs only time. It was called a limit for a time, as the last paragraphs say.
 
 **It was open.** It costs only time: no bin is lost or wrong.
 
@@ -16,4 +16,6 @@ Those bins are tried again and again, so a bin that can be made waits for the re
 
 **Test.** `TestAnEmptiedStoreHasItsBinsBackInTimeBesideSecondsInDoubt` in internal/lab/sim is expected to fail.
 
-**How it ended.** `TestAnEmptiedStoreHasItsBinsBackWithinTwoMinutesBesideSecondsInDoubt` holds that the bins come.
+**Why it was called a limit.** `TestAnEmptiedStoreHasItsBinsBackWithinTwoMinutesBesideSecondsInDoubt` holds that the bins come.
+
+**Open again.** No fix was tried. `TestAnEmptiedStoreHasItsBinsBackInTimeBesideSecondsInDoubt` is back, and is expected to fail.

@@ -1,6 +1,6 @@
 # Only the machine that saved a second alone can settle its resends
 
-**A limit,** which can leave a sender without a status. The tests that were expected to fail are replaced, as the last paragraph says.
+**Open.** It can leave a sender without a status. It was called a limit for a time, as the last paragraphs say.
 
 **It was open.** Senders may never learn a status. No status or count is wrong, and no saved reading is lost.
 
@@ -17,4 +17,6 @@ Or they could stay unhealthy until the horizon has passed, which would only warn
 
 **Test.** `TestAResendIsSettledAfterTheMachineThatSavedAloneIsEmptied` in internal/station is expected to fail.
 
-**How it ended.** `unknown` is true. `TestAResendIsUnknownAndNeverLateAfterTheMachineThatSavedAloneIsEmptied` holds that.
+**Why it was called a limit.** `unknown` is true. `TestAResendIsUnknownAndNeverLateAfterTheMachineThatSavedAloneIsEmptied` holds that.
+
+**Open again.** A resend is promised the same final status, and the fix is untried. `TestAResendIsSettledAfterTheMachineThatSavedAloneIsEmptied` is back, and is expected to fail.

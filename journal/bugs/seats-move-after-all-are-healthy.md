@@ -1,6 +1,6 @@
 # Seats move after all stations are healthy
 
-**A limit,** which costs only time. The tests that were expected to fail are replaced, as the last paragraph says.
+**Open.** It costs only time. It was called a limit for a time, as the last paragraphs say.
 
 **It was open.** Broken promise.
 
@@ -19,6 +19,8 @@ But stations were unhealthy for over 20 s after faults had healed, which several
 
 **Test.** `TestStationsThatAreHealthyAfterSeveralRestartsStaySo` in internal/lab/sim is expected to fail.
 
-**How it ended.** Health is that of the present seats. `TestStationsStayHealthyFromAMinuteAfterSeveralRestarts` holds that the moves end.
+**Why it was called a limit.** Health is that of the present seats. `TestStationsStayHealthyFromAMinuteAfterSeveralRestarts` holds that the moves end.
 
 At 15da432e, seed 6200295 of `TestThePromisesHoldThroughAnyFaults` fails for this. A station is added beside partitions, and one group's seats move three times, 7 s apart. The last new member is still copying 20.25 s after the healing, where 20 are allowed.
+
+**Open again.** An operator who goes by health can stop the next station too soon, and one fix is untried. `TestStationsThatAreHealthyAfterSeveralRestartsStaySo` is back, and is expected to fail.

@@ -1,6 +1,6 @@
 # Stations whose slow clocks are put right stay slow until the centre's are
 
-**A limit,** which costs time, and the readings of that time. The tests that were expected to fail are replaced, as the last paragraph says.
+**Open.** It costs time, and the readings of that time. It was called a limit for a time, as the last paragraphs say.
 
 **It was open.** It costs time, and readings that their senders give up meanwhile.
 
@@ -21,4 +21,6 @@ But senders may share the stations' false source of time, so [false leaps were f
 **Tests.** In internal/lab/sim, `TestStationsThatArePutRightBeforeTheCentreSaveOnceItIs` shows what holds.
 `TestStationsThatArePutRightBeforeTheCentreSaveMeanwhile`, `TestStationsFollowACorrectionAtOnceIfTheirReadingsHaveLongBeenAhead`, `TestStationsThatArePutRightBeforeTheCentreSaveWhileNoCoordinatorLeads`, `TestStationsThatArePutRightBeforeTheCentreSaveIfTheLagWasNew` and `TestStationsThatArePutRightBeforeTheCentreSaveAfterARestart` are expected to fail.
 
-**How it ended.** Setting the centre's clocks ends it. Three of the five tests now do that before they expect saving, and the other two were `TestStationsThatArePutRightBeforeTheCentreSaveOnceItIs` without that step.
+**Why it was called a limit.** Setting the centre's clocks ends it. Three of the five tests now do that before they expect saving, and the other two were `TestStationsThatArePutRightBeforeTheCentreSaveOnceItIs` without that step.
+
+**Open again.** One fix caused it and one attempt failed, which shows no limit. `TestStationsThatArePutRightBeforeTheCentreSaveMeanwhile` is back, and is expected to fail.

@@ -3,6 +3,8 @@ package epochs_test
 import (
 	"testing"
 	"time"
+
+	"github.com/gridline/gridline/internal/lab/known"
 )
 
 // returnFromAPowerCut has a city of three lose power for a minute. Two stations return, with kernels 1 and 2, and the second's clock is off.
@@ -109,4 +111,10 @@ func TestALeapThatMostOfTheCentreDoesNotMakeSkipsNoSecondAndForgetsNoRow(t *test
 	if c.sealedBy[groupSecond{0, c.Second() - 3}] == 0 || c.newest[0] > c.Second() || c.row(0).Epochs[0].Number != 0 {
 		t.Errorf("the newest seal is %d s from now, and the row is %+v", c.newest[0]-c.Second(), c.row(0))
 	}
+}
+
+// Answers may be late, since no node can tell which clock is right. That is no reason to save nothing.
+func TestOneWrongClockOfTwoMachinesDoesNotStopTheSavingAfterAPowerCut(t *testing.T) {
+	known.Bug(t, "a-new-leader-cannot-choose-between-two-clocks")
+	returnFromAPowerCut(t, 30*s, 1).mustSaveOnTime()
 }

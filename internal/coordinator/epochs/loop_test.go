@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 )
 
@@ -63,5 +66,17 @@ func TestARowFitsTheStoreAfterAWeekOfRestarts(t *testing.T) {
 		if size := c.crashLoop(10*loop.up, loop.up, 0, c.stations[:loop.stations]...) * int(week/loop.up/10); size > rowBytes {
 			t.Errorf("if %d stations restart every %v, a row grows to %d bytes", loop.stations, loop.up, size)
 		}
+	}
+}
+
+func TestARowReachesANarrowUplinkAfterAWeekOfRestarts(t *testing.T) {
+	known.Bug(t, "days-of-restarts-outgrow-a-row")
+	const up, bytesPerSecond = 10 * s, 2_000_000 / 8
+	c := newCluster(t, 3, keepAWeek)
+	size := func() int { encoded, _ := cbor.Marshal(c.row(0)); return len(encoded) }
+	before := size()
+	c.crashLoop(10*up, up, 0, c.stations[:2]...)
+	if sent := (size() - before) * int(week/up/10); sent > bytesPerSecond*int(up/s) {
+		t.Errorf("each restart sends a station %d bytes", sent)
 	}
 }

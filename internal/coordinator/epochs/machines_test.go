@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -345,4 +346,16 @@ func TestARenamedMachineGoesOnOnceItsStoppedStationIsDrained(t *testing.T) {
 	c.wantRepair(5, "drain the stations of old")
 	c.drain(c.stations[5])
 	c.await(30*s, "saving", c.allSave)
+}
+
+func TestAStationsDeathCostsNoSecondWhileOneOfThreeMachinesIsDown(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "no-stand-in-while-a-third-machine-is-down")
+	c, first := onThreeMachines(t)
+	powerOff(first...)
+	c.Run(replaceAfter + 15*s)
+	from := c.Second()
+	powerOff(c.on("machine-1")[0])
+	c.Run(30 * s)
+	c.wantNoGap(from)
 }

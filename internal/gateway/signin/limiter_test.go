@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/gridline/gridline/internal/lab/known"
 )
 
 // flood tries 1,000 steps from addresses of a pattern, and returns how many were allowed.
@@ -69,6 +71,17 @@ func TestNoFloodUsesUpTheAllowanceOfAnAccountThatIsVouchedFor(t *testing.T) {
 		}
 		if allowed != 10 || !l.AllowVouched("ann") {
 			t.Errorf("one account took %d steps, or another is kept out", allowed)
+		}
+	})
+}
+
+func TestAFloodLeavesRoomForPeopleBehindTheSameProxy(t *testing.T) {
+	known.Bug(t, "a-flood-through-a-proxy-stops-sign-ins")
+	synctest.Test(t, func(t *testing.T) {
+		l := NewLimiter()
+		flood(l, "192.0.2.1:%d")
+		if !l.Allow("192.0.2.1:2000") {
+			t.Error("a person is kept out")
 		}
 	})
 }

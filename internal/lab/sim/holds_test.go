@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -147,6 +148,16 @@ func TestFramesAreReleasedWhileQueriesKeepComing(t *testing.T) {
 
 func TestAnEmptiedStoreHasItsBinsBackWithinTwoMinutesBesideSecondsInDoubt(t *testing.T) {
 	t.Parallel()
+	checkBinsComeBackBesideSecondsInDoubt(t, 2*time.Minute)
+}
+
+func TestAnEmptiedStoreHasItsBinsBackInTimeBesideSecondsInDoubt(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "remakes-wait-for-seconds-in-doubt")
+	checkBinsComeBackBesideSecondsInDoubt(t, binLimit)
+}
+
+func checkBinsComeBackBesideSecondsInDoubt(t *testing.T, within time.Duration) {
 	checkSeeds(t, 6, func(c *cluster) {
 		c.changeCity(keepAnHour)
 		c.usePartialViews()
@@ -169,8 +180,8 @@ func TestAnEmptiedStoreHasItsBinsBackWithinTwoMinutesBesideSecondsInDoubt(t *tes
 		c.Run(60 * s)
 		for range 3 {
 			c.files.Lose()
-			if !c.await(2*time.Minute, hasBin) {
-				c.violation("a bin from before the deaths is not back after two minutes")
+			if !c.await(within, hasBin) {
+				c.violation("a bin from before the deaths is not back after %v", within)
 			}
 			c.Run(7 * s)
 		}

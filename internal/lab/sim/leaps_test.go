@@ -357,3 +357,12 @@ func TestSecondsThatALeapOfAllClocksHasSkippedAreNotEmpty(t *testing.T) {
 		}
 	}, nil)
 }
+
+func TestStationsThatArePutRightBeforeTheCentreSaveMeanwhile(t *testing.T) {
+	known.Bug(t, "stations-stay-slow-with-the-centre")
+	checkSeeds(t, 1, func(c *cluster) {
+		c.slowDown(c.machines)
+		setClocks(c.all(view.Station), 0)
+		c.awaitSaving(30 * s)
+	}, nil)
+}

@@ -7,9 +7,12 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // A millisRange is a period in Unix milliseconds.
@@ -128,5 +131,28 @@ func TestEvenTheShortestRestartOfAWholeGroupIsNotFullyObserved(t *testing.T) {
 				}
 			}
 		})
+	}, nil)
+}
+
+func TestASecondWhoseShedReadingsWereAllSavedLaterIsFullyObserved(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "observed-can-be-far-too-low")
+	checkSeeds(t, 1, func(c *cluster) {
+		const lateS = 40
+		c.changeCity(func(f *city.File) { f.RetentionS, f.LateS = 3600, lateS })
+		c.settle()
+		c.observeOnlyViews()
+		c.Run(5 * s)
+		only, m := c.freshReading(), c.firstMembers()[0]
+		c.Run(5 * s)
+		m.Do(func(now node.Now) { m.station.Shed(now, []reading.Reading{only}) })
+		c.Run(10 * s)
+		status := c.statusAt(m, only)
+		asked := api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 1, PatienceS: new(5.0), GraceMS: c.city.GraceMS + 1000*lateS}
+		q := c.create(asked, only.Second()+1)
+		c.Run(lateS * s)
+		if a := q.last; a.Count != 1 || a.Observed != 1 {
+			c.violation("the second's one reading is %v, its answer counts %d, and %v is observed", status, a.Count, a.Observed)
+		}
 	}, nil)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -57,27 +58,42 @@ func TestSamplingIntervalsHoldAboutNineTimesInTenAndVehiclesAreCounted(t *testin
 	}
 }
 
+// wantCountedWithin requires that nine times in ten, so many vehicles that report alike are counted within a range of factors.
+func wantCountedWithin(t *testing.T, random *rand.Rand, n int, least, most float64) {
+	t.Helper()
+	const trials = 4000
+	within := 0
+	for range trials {
+		var cohorts reading.Cohorts
+		for range n {
+			cohorts[reading.CohortOf(random.Uint64())-1].Add(reading.Moments{Count: 4, Sum: 4000, Squares: 4e6})
+		}
+		if ratio := float64(samplingOf(&cohorts, uint64(4*n), reading.ByTime).Vehicles) / float64(n); least <= ratio && ratio <= most {
+			within++
+		}
+	}
+	if 10*within < 9*trials {
+		t.Errorf("%d vehicles are counted within %v to %v times that in %d of %d samples", n, least, most, within, trials)
+	}
+}
+
 // The ranges are those that the API's reference states.
 func TestVehiclesThatReportAlikeAreCountedWithinTheStatedRangeNineTimesInTen(t *testing.T) {
-	const trials = 4000
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, n := range []int{5, 10, 20, 30, 45, 60, 100, 300, 1000} {
-		least, most, within := 0.5, 2.0, 0
-		if n <= 30 {
-			least, most = 0.6, 1.5
-		}
-		for range trials {
-			var cohorts reading.Cohorts
-			for range n {
-				cohorts[reading.CohortOf(random.Uint64())-1].Add(reading.Moments{Count: 4, Sum: 4000, Squares: 4e6})
-			}
-			if ratio := float64(samplingOf(&cohorts, uint64(4*n), reading.ByTime).Vehicles) / float64(n); least <= ratio && ratio <= most {
-				within++
-			}
-		}
-		if 10*within < 9*trials {
-			t.Errorf("%d vehicles are counted within %v to %v times that in %d of %d samples", n, least, most, within, trials)
-		}
+	for _, n := range []int{5, 10, 20, 30} {
+		wantCountedWithin(t, random, n, 0.6, 1.5)
+	}
+	for _, n := range []int{45, 60, 100, 300, 1000} {
+		wantCountedWithin(t, random, n, 0.5, 2)
+	}
+}
+
+// That range is the one that 0.10.0 promised for any number of vehicles.
+func TestManyVehiclesAreCountedAsExactlyAsFew(t *testing.T) {
+	known.Bug(t, "vehicles-was-less-exact-than-stated")
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, n := range []int{60, 100, 300, 1000} {
+		wantCountedWithin(t, random, n, 0.6, 1.5)
 	}
 }
 

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -292,4 +294,40 @@ func (a *Store) frames() (n int) {
 		n += len(idx.entries)
 	}
 	return n
+}
+
+// A new query for a street fetches one cell of its whole window.
+func TestAFetchOfOneCellReadsLittleOfTheOthers(t *testing.T) {
+	known.Bug(t, "a-fetch-of-one-street-reads-whole-frames")
+	const seconds, cells, readings, fetches = 60, 100, 100, 10
+	c := newTestCluster(t, 1, 1)
+	s := c.stations[0]
+	for range seconds {
+		f := frame.Frame{Second: c.next}
+		for cell := range grid.Cell(cells) {
+			share := frame.Share{Cell: cell, Slots: reading.AllSlots}
+			for i := range readings {
+				share.Speeds = append(share.Speeds, reading.Speed(20*i))
+				share.X, share.Y = append(share.X, uint16(c.random.Uint32())), append(share.Y, uint16(c.random.Uint32()))
+			}
+			f.Shares = append(f.Shares, share)
+		}
+		s.Add(c.now, f.Encode())
+		c.next++
+		c.run(time.Second)
+	}
+	if err := s.sync(); err != nil {
+		t.Fatal(err)
+	}
+	before, sent := s.disk.Stats().Read, 0
+	for cell := range grid.Cell(fetches) {
+		for from := first; from < c.next; {
+			reply := s.fetch(&wire.FetchRequest{From: from, To: c.next - 1, Cells: []grid.CellRange{{First: cell, Last: cell}}})
+			sent, from = sent+len(slices.Concat(reply.Frames...)), reply.Through+1
+		}
+	}
+	// That leaves room for one reading of every frame, by a scrub or for all the fetches.
+	if read := int(s.disk.Stats().Read - before); read > s.diskBytes()+5*sent {
+		t.Errorf("it read %d bytes to send %d, and its disk has %d", read, sent, s.diskBytes())
+	}
 }
