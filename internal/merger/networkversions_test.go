@@ -132,3 +132,20 @@ func TestAHundredEditsUnderFaultsCostNoRowAndNoBin(t *testing.T) {
 		})
 	}
 }
+
+func TestBinsAreMadeAgainAlthoughTheirMapsDoNotFitTogether(t *testing.T) {
+	t.Parallel()
+	w, a := newNetworkHarness(t, options{seed: 19, late: 5, bin: 5}, 1500)
+	w.short, w.config.MemoryLimit = true, 120*a.network.Newest().MatcherBytes // Queries get a tenth of it.
+	w.start("a")
+	r := a.addQuery(view.Spec{Window: 5, Refresh: 5})
+	w.run(10)
+	w.kill("a")
+	for edit := range 24 {
+		a.put(lattice(0.0001*float64(edit+1)), 1500)
+		w.run(5)
+	}
+	w.start("a")
+	w.run(150)
+	a.wantHistory(r, 250)
+}

@@ -252,6 +252,7 @@ func (t *Territory) startRemakes(now node.Now) (added []*query) {
 }
 
 // nextRemake chooses consecutive missing bins that end by a second, beginning with the one that has waited longest for a try.
+// They begin on one map, so the remake needs no more maps at once than the standing query did, for which there was room.
 func (t *Territory) nextRemake(l *ledger, before reading.Second) (from reading.Second, _ *remake) {
 	const longest = 300
 	length, first, oldest := t.binLength(), -1, t.newest-remakeAfter+1
@@ -271,7 +272,11 @@ func (t *Territory) nextRemake(l *ledger, before reading.Second) (from reading.S
 	}
 	from = l.missing[first]
 	m := &remake{until: from + length, binsEnd: l.end(t.View.City), near: attemptAt(first).lacking, regions: map[string]*tally.Region{}}
-	for i := first + 1; i < len(l.missing) && l.missing[i] == m.until && m.until+length <= min(before, from+longest) && slices.Equal(attemptAt(i).lacking, m.near); i++ {
+	before = min(before, from+longest)
+	if versions := t.View.Networks[l.row.Network].From(l.row, from); len(versions) > 1 {
+		before = min(before, ceilTo(versions[1].Since, length))
+	}
+	for i := first + 1; i < len(l.missing) && l.missing[i] == m.until && m.until+length <= before && slices.Equal(attemptAt(i).lacking, m.near); i++ {
 		m.until += length
 	}
 	return from, m
