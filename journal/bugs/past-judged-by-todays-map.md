@@ -14,4 +14,4 @@ A table's `limit_kmh` comes from the answer's threshold. In a row without readin
 
 **Tests.** `TestEachStepOfThePastIsJudgedByTheLimitOfItsTime` and `TestASplitLeavesThePastOfRoutesAndBottlenecksAsItWas` in internal/gateway/httpapi.
 
-**Cost.** Routes and bottlenecks read the header of each file of the period once more, and each old map counts against the request's memory. A segment has no rank or verdict for a period in which its limit changed. A step in which a route's segment was split has no data.
+**Cost.** Routes and bottlenecks read the header of each file of the period once more. A segment has no rank or verdict for a period in which its limit changed. A step in which a route's segment was split has no data.

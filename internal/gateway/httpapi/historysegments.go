@@ -89,7 +89,10 @@ func (h *historyHandlers) namedSegments(ctx context.Context, r *historyRequest, 
 		} else if n == len(searched) {
 			break
 		}
-		m, err := h.mapWithAny(ctx, searched[n], lacking)
+		m, bytes, err := h.loadMap(ctx, searched[n], lacking)
+		if err == nil {
+			err = reserve(ctx, bytes)
+		}
 		if networkfiles.IsLost(err) {
 			lost = err
 		} else if err != nil {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
 	"net/http"
 	"slices"
@@ -19,6 +18,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/networkfiles"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/mistake"
 	"github.com/gridline/gridline/internal/model/version"
@@ -159,7 +159,7 @@ func (h *networkHandlers) adapt(ctx context.Context, features []api.Street, pres
 		return err
 	}
 	m, err := h.history.mapOf(ctx, present.Newest().Version)
-	if errors.Is(err, fs.ErrNotExist) { // This put may be meant to mend that.
+	if networkfiles.IsLost(err) { // This put may be meant to mend that.
 		return nil
 	} else if err == nil {
 		access.PrincipalOf(ctx).RunExpensive(func() { m.KeepIDs(features) })
@@ -383,20 +383,24 @@ func (h *networkHandlers) delete(ctx context.Context, in *Named) (*struct{}, err
 
 // mapOf returns a version's map. It reads the store unless some query's answers are on that version.
 func (h *historyHandlers) mapOf(ctx context.Context, version string) (*gateway.Map, error) {
-	return h.mapWithAny(ctx, version, nil)
+	m, bytes, err := h.loadMap(ctx, version, nil)
+	if err != nil {
+		return nil, err
+	}
+	return m, reserve(ctx, bytes)
 }
 
-// mapWithAny is mapOf for a search among many maps. If ids are given, it may return nil for a map that has none of those segments, which
-// then takes none of the request's memory.
-func (h *historyHandlers) mapWithAny(ctx context.Context, version string, ids []string) (*gateway.Map, error) {
+// loadMap is mapOf for one of many maps, and leaves it to the caller to reserve the bytes that this takes. If ids are given, it may return
+// nil for a map that has none of those segments.
+func (h *historyHandlers) loadMap(ctx context.Context, version string, ids []string) (_ *gateway.Map, bytes int, _ error) {
 	if m, _ := inspect(h.backend, func(node.Now) *gateway.Map { return h.backend.Map(version) }); m != nil {
-		return m, nil
+		return m, 0, nil
 	}
 	m, err := readStore(ctx, h, func(ctx context.Context, _ *history.History) (*roads.Map, error) {
 		return h.maps.Read(ctx, version)
 	})
 	if err != nil || ids != nil && !slices.ContainsFunc(ids, func(id string) bool { _, has := m.Find(id); return has }) {
-		return nil, err
+		return nil, 0, err
 	}
-	return gateway.NewMap(m), reserve(ctx, m.Bytes())
+	return gateway.NewMap(m), m.Bytes(), nil
 }

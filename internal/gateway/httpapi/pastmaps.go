@@ -2,13 +2,12 @@ package httpapi
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"slices"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/networkfiles"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/roads"
 )
@@ -36,7 +35,8 @@ func (h *historyHandlers) versionsOfBins(ctx context.Context, kept *history.Hist
 }
 
 // eachMap divides a checked request by the maps with which its steps begin, and visits the parts in order.
-// A period without bins, or whose map the store lacks, is visited with the fallback.
+// A period without bins, or whose map is lost, is visited with the fallback. A long period may have more maps than the gateway has
+// memory for, so the visitor may keep only one of the earlier ones.
 func (h *historyHandlers) eachMap(ctx context.Context, q *gateway.Query, whole api.HistoryRequest, fallback *gateway.Map, visit func(api.HistoryRequest, *gateway.Map) error) error {
 	spans, err := readStore(ctx, h, func(ctx context.Context, kept *history.History) ([]history.MapSpan, error) {
 		return h.mapsOfBins(ctx, kept, q, reading.SecondOf(whole.FromMS), reading.SecondOf(whole.ToMS))
@@ -46,7 +46,7 @@ func (h *historyHandlers) eachMap(ctx context.Context, q *gateway.Query, whole a
 	} else if len(spans) == 0 {
 		return visit(whole, fallback)
 	}
-	part, loaded := whole, map[string]*gateway.Map{fallback.Version(): fallback}
+	part, reserved := whole, 0
 	for i, span := range spans {
 		part.ToMS = whole.ToMS
 		if stepMS := 1000 * whole.StepS; i+1 < len(spans) && stepMS > 0 {
@@ -55,14 +55,18 @@ func (h *historyHandlers) eachMap(ctx context.Context, q *gateway.Query, whole a
 		if part.FromMS == part.ToMS {
 			continue
 		}
-		if loaded[span.Version] == nil {
-			loaded[span.Version], err = h.mapOf(ctx, span.Version)
+		m, bytes := fallback, 0
+		if span.Version != fallback.Version() {
+			m, bytes, err = h.loadMap(ctx, span.Version, nil)
 		}
-		if errors.Is(err, fs.ErrNotExist) {
-			loaded[span.Version], err = fallback, nil
+		if networkfiles.IsLost(err) {
+			m, err = fallback, nil
+		}
+		if err == nil && 2*bytes > reserved {
+			err, reserved = reserve(ctx, 2*bytes-reserved), 2*bytes
 		}
 		if err == nil {
-			err = visit(part, loaded[span.Version])
+			err = visit(part, m)
 		}
 		if err != nil {
 			return err

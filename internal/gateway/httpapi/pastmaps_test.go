@@ -2,16 +2,25 @@ package httpapi
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
 	"slices"
 	"testing"
+	"weak"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/compactor"
+	"github.com/gridline/gridline/internal/history/networkfiles"
 	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/quantile/keyed"
+	"github.com/gridline/gridline/internal/roads"
 	"github.com/gridline/gridline/internal/roads/tally"
 )
 
@@ -122,5 +131,105 @@ func TestALaterNetworkOfTheSameNameHidesNoDeletedQuerysHistory(t *testing.T) {
 	r.getJSON(fmt.Sprint("/v1/queries/roads/history?", period, "&generation=", q.Generation), &past)
 	if len(past.Answers) != 1 || past.Answers[0].Segment != "m0to500-northbound" || past.Answers[0].Status != "ok" {
 		t.Errorf("got %+v", past.Answers)
+	}
+}
+
+func TestAPastRouteHasTodaysEndsWhateverTheirNamesMeantThen(t *testing.T) {
+	side := func(name string, metres float64) api.Street {
+		north := 0.0044915 * metres / 500
+		return api.Street{
+			Type: "Feature", ID: fmt.Sprint("side", metres), Geometry: api.StreetLine{Type: "LineString", Coordinates: [][2]float64{{0.001, north}, {0.003, north}}},
+			Properties: api.StreetProperties{Kind: "minor", Name: name, LimitMPS: 10},
+		}
+	}
+	r, then, today := newHarness(t, 1), motorwayOf(25, 0, 250, 500, 1000), motorwayOf(25, 0, 250, 500, 750, 1000)
+	then.Streets.Features = append(then.Streets.Features, side("Quay", 0), side("Parker Road", 250), side("Old Name", 500))
+	today.Streets.Features = append(today.Streets.Features, side("Quay", 0), side("Parker Road", 250), side("New Name", 500), side("Park Road", 750))
+	period := r.storeTraffic(r.addNetworkOf(then), 0, 1000)
+	r.editTown(today)
+	for ends, want := range map[string]float64{
+		"origin=Quay&destination=Park+Road":              75,
+		"origin=New+Name&destination=Park+Road":          25,
+		"origin=Quay&via=New+Name&destination=Park+Road": 75,
+		"origin=Quay&destination=m750to1000-northbound":  100,
+	} {
+		var times []api.TravelTime
+		r.getJSON("/v1/queries/roads/travel-time?"+ends+"&"+period, &times)
+		if len(times) != 1 || times[0].EstimateS == nil || *times[0].EstimateS != want {
+			t.Errorf("%s: want %v s, got %+v", ends, want, times)
+		}
+	}
+}
+
+// damageMap spoils every copy of a version's map.
+func (r *harness) damageMap(version string) {
+	file := networkfiles.Folder + "/" + version + "/map.cbor.zst"
+	r.must(r.files.Write(r.t.Context(), file, []byte("damaged")))
+	r.must(r.gateways[0].ownMaps.Write(r.t.Context(), file, []byte("damaged")))
+}
+
+func TestADamagedMapCostsRoutesAndBottlenecksOnlyItsOwnSteps(t *testing.T) {
+	r := newHarness(t, 1)
+	first := r.addNetworkOf(motorwayOf(30, 0, 500))
+	second := r.editTown(motorwayOf(25, 0, 500))
+	r.storeTraffic(first, 0, 500)
+	r.storeTraffic(second, 1, 500)
+	r.setVersions(view.NetworkVersion{Version: second.Version, Segments: second.Segments})
+	r.damageMap(first.Version)
+	both := fmt.Sprintf("from_ms=%d&to_ms=%d", hourAgo/300_000*300_000, hourAgo/300_000*300_000+600_000)
+	var times []api.TravelTime
+	r.getJSON("/v1/queries/roads/travel-time?segments=m0to500-northbound&step_s=300&"+both, &times)
+	if len(times) != 2 || times[0].Reason != api.TravelNoData || times[1].EstimateS == nil {
+		t.Errorf("got %+v", times)
+	}
+	var list api.Bottlenecks
+	r.getJSON("/v1/queries/roads/bottlenecks?"+both, &list)
+	if len(list.Bottlenecks) != 1 || list.Covered != 0.5 {
+		t.Errorf("got %+v", list)
+	}
+}
+
+func TestAPutMendsAMapWhoseCopiesAreAllDamaged(t *testing.T) {
+	r, m := newHarness(t, 1), motorwayOf(30, 0, 500)
+	m.Streets.Features[0].ID = "quay-0123456789"
+	n, err := r.client(0).PutNetwork(t.Context(), "town", m)
+	r.must(err)
+	r.damageMap(n.Version)
+	_, err = r.client(0).PutNetwork(t.Context(), "town", m)
+	r.must(err)
+	_, err = networkfiles.Read(t.Context(), &r.files, n.Version)
+	r.must(err)
+}
+
+func TestARequestForThePastLetsGoOfEachMapAfterItsTime(t *testing.T) {
+	const edits = 6
+	r := newHarness(t, 1)
+	n := r.addNetworkOf(motorwayOf(30, 0, 500))
+	for edit := range edits {
+		r.storeTraffic(n, edit, 500)
+		n = r.editTown(motorwayOf(float64(20+edit), 0, 500))
+	}
+	r.setVersions(view.NetworkVersion{Version: n.Version, Segments: n.Segments})
+	b, from := r.gateways[0].backend, hourAgo/300_000*300_000
+	h := newHistoryHandlers(t.Context(), b, &compactor.Handle{Store: &r.files, Gateway: b.Gateway, Env: storeEnv{backend: b}})
+	h.maps.Shared = &r.files
+	network, _, err := b.network(t.Context(), "roads")
+	r.must(err)
+	var visited []weak.Pointer[roads.Map]
+	visit := func(_ api.HistoryRequest, m *gateway.Map) error {
+		runtime.GC()
+		if i := slices.IndexFunc(visited, func(earlier weak.Pointer[roads.Map]) bool { return earlier.Value() != nil }); i >= 0 {
+			t.Errorf("map %d is still held at map %d", i, len(visited))
+		}
+		visited = append(visited, weak.Make(m.Map))
+		return nil
+	}
+	router := access.NewRouter(r.gateways[0].tokens.keyring)
+	router.HandleFunc("/", Read, func(_ http.ResponseWriter, request *http.Request) {
+		r.must(h.eachMap(request.Context(), network.Query, api.HistoryRequest{FromMS: from, ToMS: from + edits*300_000, StepS: 300}, network.Map, visit))
+	})
+	router.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil))
+	if len(visited) != edits {
+		t.Errorf("it visited %d maps", len(visited))
 	}
 }

@@ -177,16 +177,25 @@ func (h *travelHandlers) past(ctx context.Context, in *RouteChoice, r *historyRe
 	if err != nil {
 		return nil, nil, err
 	}
-	maps := map[*roads.Map]*gateway.Map{newest.Map: newest}
+	maps := map[*roads.Map]*gateway.Map{newest.Map: newest} // of the route
 	for _, p := range named {
 		route, maps[p.Map.Map] = append(route, q.RoadsOf(p.Map).WholeLeg(p.Segment)), p.Map
 	}
 	times = []travel.Step{}
 	today := route
+	var ends *RouteChoice
 	err = h.history.eachMap(ctx, q, r.HistoryRequest, newest, func(part api.HistoryRequest, m *gateway.Map) (err error) {
 		then, hasIt := today.On(q.RoadsOf(m))
 		if !hasIt && len(named) == 0 && m != newest {
-			access.PrincipalOf(ctx).RunExpensive(func() { then, err = in.between(meterFor(ctx, "query.destination", "finding the route"), q.RoadsOf(m)) })
+			access.PrincipalOf(ctx).RunExpensive(func() {
+				meter := meterFor(ctx, "query.destination", "finding the route")
+				if ends == nil {
+					ends, err = in.pinnedTo(meter, today)
+				}
+				if err == nil {
+					then, err = ends.between(meter, q.RoadsOf(m))
+				}
+			})
 		}
 		switch {
 		case err != nil && !isNotFound(err):
@@ -194,7 +203,7 @@ func (h *travelHandlers) past(ctx context.Context, in *RouteChoice, r *historyRe
 		case then == nil && route == nil:
 			return lost
 		case then != nil:
-			route, maps[m.Map] = then, m
+			route, maps = then, map[*roads.Map]*gateway.Map{m.Map: m}
 		} // Otherwise this map has no such route, and the steps have no data.
 		if r.StepS > 0 && (r.ToMS-r.FromMS)/1000/r.StepS*int64(len(route)) > mostRouteAnswers {
 			return invalid("query.from_ms", "the route's %d segments have over %d steps in that period; give a shorter one", len(route), mostRouteAnswers)
@@ -204,6 +213,17 @@ func (h *travelHandlers) past(ctx context.Context, in *RouteChoice, r *historyRe
 		return err
 	})
 	return route, times, err
+}
+
+// pinnedTo returns the choice with the points at which its route passes its ends, since on another map a name may stand for another
+// street, or for none. Without a route it stays as it is.
+func (in *RouteChoice) pinnedTo(meter *workMeter, route travel.Route) (*RouteChoice, error) {
+	texts, err := route.Pin(meter.take, slices.Concat([]string{in.Origin}, in.Via, []string{in.Destination}))
+	if err != nil {
+		return nil, cmp.Or(meter.err, err)
+	}
+	last := len(texts) - 1
+	return &RouteChoice{Origin: texts[0], Via: texts[1:last], Destination: texts[last]}, nil
 }
 
 func isNotFound(err error) bool {

@@ -12,7 +12,7 @@ import (
 // A cluster's folder may be copied to another store without the rest. So it has its own copy of each map that its bins name, and a cluster
 // that continues it puts those where maps are read.
 
-// KeepBeside copies a map into a cluster's folder, unless that has it already, or the store lacks it.
+// KeepBeside copies a map into a cluster's folder, unless that has it already, or the store lacks a sound one.
 func KeepBeside(ctx context.Context, s store.Store, cluster, version string) error {
 	return copyIfAbsent(ctx, s, within{s, cluster}, version)
 }
@@ -67,7 +67,10 @@ func copyIfAbsent(ctx context.Context, from, to store.Store, version string) err
 		return err
 	}
 	file, err := readFile(ctx, from, version)
-	if errors.Is(err, fs.ErrNotExist) {
+	if err == nil {
+		_, err = decode(file, version) // A damaged copy would never be replaced.
+	}
+	if IsLost(err) {
 		return nil
 	}
 	if err != nil {

@@ -27,9 +27,8 @@ type tally struct {
 	thin        bool
 	seconds     int64
 	lostHours   float64
-	startMS     int64    // of the event that has the worst step
-	worst       []*Queue // that step's
-	worstOn     Roads
+	startMS     int64           // of the event that has the worst step
+	worst       *api.Bottleneck // that step's, which holds nothing of its map
 	worstDelay  float64
 	hoursByHead map[string]float64 // of one event
 }
@@ -99,10 +98,7 @@ func (r *Ranking) Add(slow []Slow, startMS, endMS int64) {
 		t.hoursByHead[e.Segments[0]] += hours
 		r.names[e.Segments[0]] = string(r.Roads.AppendName(nil, e.Queues[0].Segments[0].Segment))
 		if delay > t.worstDelay || t.worst == nil {
-			t.worst, t.worstOn, t.worstDelay = nil, r.Roads, delay
-			for _, q := range e.Queues { // copies, so that the step's other queues can be freed
-				t.worst = append(t.worst, new(*q))
-			}
+			t.worst, t.worstDelay = new(r.Roads.Describe(e.Queues...)), delay
 		}
 	}
 }
@@ -120,7 +116,7 @@ func (r *Ranking) close(atMS int64) {
 		all.events, all.seconds, all.lostHours, r.byHead[head] = all.events+1, all.seconds+t.seconds, all.lostHours+t.lostHours, all
 		all.thin = all.thin || t.thin
 		if t.worstDelay > all.worstDelay || all.worst == nil {
-			all.startMS, all.worst, all.worstOn, all.worstDelay = t.startMS, t.worst, t.worstOn, t.worstDelay
+			all.startMS, all.worst, all.worstDelay = t.startMS, t.worst, t.worstDelay
 		}
 		return true
 	})
@@ -139,8 +135,8 @@ func (r *Ranking) worstHeads(limit int) []string {
 // Vertices ends the period, and says how many vertices the lines of Worst have.
 func (r *Ranking) Vertices(limit int) (n int) {
 	for _, head := range r.worstHeads(limit) {
-		for _, q := range r.byHead[head].worst {
-			n += r.byHead[head].worstOn.VerticesOf(q)
+		for _, line := range r.byHead[head].worst.Lines {
+			n += len(line)
 		}
 	}
 	return n
@@ -151,7 +147,7 @@ func (r *Ranking) Worst(limit int) (worst []api.Bottleneck, total int) {
 	worst = []api.Bottleneck{}
 	for _, head := range r.worstHeads(limit) {
 		t := r.byHead[head]
-		b := t.worstOn.Describe(t.worst...)
+		b := *t.worst
 		b.Head, b.Name = head, r.names[head]
 		b.StartMS, b.DurationS, b.Events, b.LostHours, b.Thin = t.startMS, t.seconds, t.events, t.lostHours, t.thin
 		worst = append(worst, b)

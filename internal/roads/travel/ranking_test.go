@@ -1,6 +1,10 @@
 package travel
 
-import "testing"
+import (
+	"runtime"
+	"testing"
+	"weak"
+)
 
 func TestAQueueWithFewVehiclesIsJudgedByQuarterHours(t *testing.T) {
 	town := newTown(t)
@@ -27,5 +31,19 @@ func TestAQueueWithFewVehiclesIsJudgedByQuarterHours(t *testing.T) {
 	worst, _ = rank(trafficOf(900, 100, many...), nil, on(trafficOf(300, 100, many...)), nil).Worst(9)
 	if len(worst) != 1 || worst[0].Events != 4 || worst[0].DurationS != 1200 || worst[0].Thin {
 		t.Errorf("a dense queue of five minutes in each gives %+v", worst)
+	}
+}
+
+func TestARankingHoldsNoEarlierMap(t *testing.T) {
+	r := &Ranking{Roads: newTown(t)}
+	earlier := weak.Make(r.Roads.Map)
+	r.Add([]Slow{{r.Roads.eastbound("a"), trafficOf(300, 100, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1)}}, 0, 300_000)
+	r.Roads = newTown(t)
+	runtime.GC()
+	if earlier.Value() != nil {
+		t.Error("the earlier map is held")
+	}
+	if worst, _ := r.Worst(9); len(worst) != 1 || len(worst[0].Lines) != 1 {
+		t.Errorf("got %+v", worst)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/gridline/gridline/internal/roads"
 	"github.com/gridline/gridline/internal/streets"
@@ -74,4 +75,46 @@ func (route Route) On(other Roads) (same Route, found bool) {
 		same = append(same, Leg{other, s, min(l.FromM, other.LengthM(s)), min(l.ToM, other.LengthM(s))})
 	}
 	return same, same != nil
+}
+
+// Pin takes the texts of the ends that the route was found for, and returns them with each name replaced by the point that it stands
+// for on this route. An empty route leaves them as they are.
+func (route Route) Pin(meter roads.Meter, texts []string) ([]string, error) {
+	pinned := slices.Clone(texts)
+	for i, text := range texts {
+		if _, isPoint := pointOf(text); isPoint || len(route) == 0 {
+			continue
+		}
+		m, last := route[0].Roads.Map, route[len(route)-1]
+		p := m.PointAt(roads.Position{Segment: route[0].Segment, Metres: route[0].FromM})
+		if i == len(texts)-1 {
+			p = m.PointAt(roads.Position{Segment: last.Segment, Metres: last.ToM})
+		} else if i > 0 {
+			via, err := FindEnd(meter, m, text, false)
+			if err != nil {
+				return nil, err
+			}
+			p = route.nearestOf(via)
+		}
+		pinned[i] = fmt.Sprintf("%.7f,%.7f", p[0], p[1])
+	}
+	return pinned, nil
+}
+
+// nearestOf returns the point of an end that the route passes.
+func (route Route) nearestOf(end End) (nearest streets.Point) {
+	least := math.Inf(1)
+	for _, c := range end {
+		p := route[0].Roads.PointAt(c.Position)
+		box := streets.Line{p}.Bounds()
+		for _, l := range route {
+			if !l.Roads.Bounds(l.Segment).Overlaps(box) {
+				continue
+			}
+			if _, away := nearestOn(l.Line(), p); away < least {
+				nearest, least = p, away
+			}
+		}
+	}
+	return nearest
 }
