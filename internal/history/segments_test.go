@@ -22,6 +22,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/keyed"
+	"github.com/gridline/gridline/internal/roads"
 	"github.com/gridline/gridline/internal/roads/tally"
 )
 
@@ -157,10 +158,15 @@ func TestAMapGoesOnlyWhenItIsOldAndNeitherTheViewNorAnyClustersBinHasIt(t *testi
 
 func TestACopyOfAClustersFolderHasTheMapsThatItsBinsName(t *testing.T) {
 	old, ctx := newRoadFixture(t, 10, 300, 0), t.Context()
-	old.network.Versions = []view.NetworkVersion{{Version: "a"}, {Version: "b", Since: sampleStart + 900, CreatedMS: 1}, {Version: "c", Since: sampleStart + 1500, CreatedMS: 2}}
-	for _, version := range []string{"a", "c"} { // An earlier release wrote the bins of b, and kept no copy.
-		old.check(old.Store.Write(ctx, path.Join(networkfiles.Folder, version, "map.cbor.zst"), []byte(version)))
+	var stored []string
+	for _, id := range []string{"a", "c"} { // An earlier release wrote the bins of b, and kept no copy.
+		street := api.Street{ID: id, Geometry: api.StreetLine{Coordinates: [][2]float64{{5, 52}, {5.001, 52}}}, Properties: api.StreetProperties{Kind: "minor"}}
+		m, _, err := roads.NewMap([]api.Street{street}, roads.Options{AccuracyM: 8})
+		old.check(err)
+		old.check(networkfiles.Write(ctx, old.Store, m))
+		stored = append(stored, m.Version())
 	}
+	old.network.Versions = []view.NetworkVersion{{Version: stored[0]}, {Version: "b", Since: sampleStart + 900, CreatedMS: 1}, {Version: stored[1], Since: sampleStart + 1500, CreatedMS: 2}}
 	for start := sampleStart; start < sampleStart+3000; start += 300 {
 		old.write(time.Unix(int64(start), 0), 5, 0, tally.CellFacts{})
 	}
@@ -171,7 +177,7 @@ func TestACopyOfAClustersFolderHasTheMapsThatItsBinsName(t *testing.T) {
 		}
 	}
 	old.check(networkfiles.Recover(ctx, copied.Store, old.Cluster))
-	for _, version := range []string{"a", "c"} {
+	for _, version := range stored {
 		if has, err := networkfiles.Has(ctx, copied.Store, version); !has {
 			t.Errorf("the new store lacks map %s (%v)", version, err)
 		}
