@@ -33,7 +33,16 @@ func Decode(in *jsontext.Decoder, add func(api.Street) error) (credit string, _ 
 	return credit, err
 }
 
-// checkCRS refuses coordinates that look like those of WGS 84, but may be a hundred metres from them. ETRS89 and NAD83 are near enough.
+// nearWGS84 has the codes of WGS 84, and of the modern datums that are within a metre or two of it.
+var nearWGS84 = []string{
+	"", "CRS84", "CRS84h", "4326", "4979",
+	"4258", "4937", "4171", "4619", "6706", // Europe
+	"4269", "4152", "4617", "6318", "4674", // the Americas
+	"4283", "7844", "4167", "4148", // Australia, New Zealand and South Africa
+	"4490", "4612", "6668", "4737", "3824", // East Asia
+}
+
+// checkCRS refuses coordinates that look like those of WGS 84, but may be a hundred metres from them.
 func checkCRS(in *jsontext.Decoder) error {
 	var crs struct {
 		Properties struct {
@@ -42,7 +51,7 @@ func checkCRS(in *jsontext.Decoder) error {
 	}
 	err := jsonv2.UnmarshalDecode(in, &crs)
 	name := crs.Properties.Name
-	if code := name[strings.LastIndexAny(name, ":/")+1:]; err == nil && !slices.Contains([]string{"", "CRS84", "CRS84h", "4326", "4979", "4258", "4269"}, code) {
+	if code := name[strings.LastIndexAny(name, ":/")+1:]; err == nil && !slices.Contains(nearWGS84, code) {
 		return fmt.Errorf("its crs is %.60q; save it in WGS 84 (EPSG:4326), as longitude and latitude", name)
 	}
 	return err

@@ -26,3 +26,11 @@ func TestAClosureThatIsNotUnderstoodIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAMapInAModernNationalDatumIsRead(t *testing.T) {
+	for datum, code := range map[string]string{"GDA2020": "7844", "NZGD2000": "4167", "SIRGAS 2000": "4674", "JGD2011": "6668"} {
+		if _, err := parse([]byte(`{"crs": {"properties": {"name": "urn:ogc:def:crs:EPSG::` + code + `"}}, "features": []}`)); err != nil {
+			t.Errorf("%s: %v", datum, err)
+		}
+	}
+}
