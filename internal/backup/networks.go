@@ -17,7 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/roads"
 )
 
-// A map can be hundreds of megabytes, so a folder's networks are compared by their versions, and downloaded only to be written.
+// A map can be hundreds of megabytes, so a folder's networks are compared by their versions, and downloaded only to be written, or if those differ.
 
 // readNetworks checks each map, and finds its version.
 func (f *Folder) readNetworks(path string, bodies map[string]jsontext.Value) error {
@@ -79,6 +79,24 @@ func (f *Folder) findIdleOnMaps() {
 			f.idle[id] = f.idle[id] || !found
 		}
 	}
+}
+
+// keepIDs gives the folder's unchanged streets the ids that they have in the cluster. A put does that too, so without it the two
+// would never agree.
+func (p *Plan) keepIDs(ctx context.Context, apiClient *client.Client) error {
+	for name, m := range p.wanted.Networks {
+		if version := p.present.versions[name]; version == "" || version == p.wanted.versions[name] || !roads.HasMadeIDs(m.Streets.Features) {
+			continue
+		}
+		present, err := apiClient.NetworkMap(ctx, name)
+		if err != nil { // The put may be meant to mend a lost map.
+			continue
+		}
+		if p.wanted.versions[name], err = httpapi.KeepIDs(m, &present); err != nil {
+			return fmt.Errorf("the map of network %q: %w", name, err)
+		}
+	}
+	return nil
 }
 
 // networkSteps compares the networks. A new version takes the place of the old one without ending anything.

@@ -103,6 +103,9 @@ func planAround(ctx context.Context, apiClient *client.Client, wanted *Folder, p
 	if p.present, err = Present(ctx, apiClient); err != nil {
 		return nil, err
 	}
+	if err := p.keepIDs(ctx, apiClient); err != nil {
+		return nil, err
+	}
 	p.normalize(c)
 	p.allowFor(place)
 	if wanted.fromBackup {

@@ -43,6 +43,16 @@ func ReadMap(text io.Reader) (m api.NetworkMap, version string, err error) {
 	return m, version, err
 }
 
+// KeepIDs changes a map as a put does while the network has another, and returns the version that it then gets.
+func KeepIDs(m, present *api.NetworkMap) (version string, _ error) {
+	old, _, err := roads.NewMap(present.Streets.Features, optionsOf(present))
+	if err != nil {
+		return "", err
+	}
+	old.KeepIDs(m.Streets.Features)
+	return roads.VersionOf(m.Streets.Features, optionsOf(m))
+}
+
 // NetworkOf indexes a map as a gateway would.
 func NetworkOf(m *api.NetworkMap) (*roads.Network, error) {
 	return roads.New(m.Streets.Features, optionsOf(m))
