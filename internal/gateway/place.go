@@ -44,6 +44,8 @@ type Place struct {
 	Query   *Query
 	Map     *Map // nil unless it is a segment
 	Segment roads.Segment
+	// PastLimit, unless nil, stands for the limit in Map. So the past is judged without holding each map of its time.
+	PastLimit *reading.Speed
 
 	lost string // the id of a segment that the map lacks. Nothing else is known of it, so Map is nil.
 }
@@ -72,7 +74,14 @@ func (p Place) LimitMPS() float64 {
 	if p.Map == nil {
 		return p.Query.LimitMPS
 	}
-	return p.Map.Limit(p.Segment, p.Query.Classes).MPS()
+	return p.limit().MPS()
+}
+
+func (p Place) limit() reading.Speed {
+	if p.PastLimit != nil {
+		return *p.PastLimit
+	}
+	return p.Map.Limit(p.Segment, p.Query.Classes)
 }
 
 // LowestLimitMPS is the lowest limit that is usual on the kind of road that a place's labels name, or 0 if they name none.
@@ -99,7 +108,7 @@ func (p Place) Thresholds(room *[1]reading.Speed) []reading.Speed {
 	if p.Map == nil || len(p.Query.Thresholds) > 0 {
 		return p.Query.Thresholds
 	}
-	room[0] = p.Map.Limit(p.Segment, p.Query.Classes)
+	room[0] = p.limit()
 	if room[0] == 0 {
 		return nil
 	}

@@ -26,8 +26,9 @@ type Table struct {
 type Row struct {
 	Map        *Map
 	Segment    roads.Segment
-	Lost       string // in place of Segment: an id that the map lacks. The event is a gap.
-	Left       int32  // in a stream: how many more rows the window has for this subscriber. Elsewhere it is NotInStream.
+	PastLimit  *reading.Speed // as in Place
+	Lost       string         // in place of Segment: an id that the map lacks. The event is a gap.
+	Left       int32          // in a stream: how many more rows the window has for this subscriber. Elsewhere it is NotInStream.
 	CloseCalls uint64
 	Unmatched  *uint64 // of the whole window
 }
@@ -40,7 +41,7 @@ func (e *Event) Place() Place {
 	if e.Row.Lost != "" {
 		return Place{Query: e.Query, lost: e.Row.Lost}
 	}
-	return Place{Query: e.Query, Map: e.Row.Map, Segment: e.Row.Segment}
+	return Place{Query: e.Query, Map: e.Row.Map, Segment: e.Row.Segment, PastLimit: e.Row.PastLimit}
 }
 
 // SetLost makes e the part of an event with a Table for a segment that the table's map lacks.

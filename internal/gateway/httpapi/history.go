@@ -194,8 +194,7 @@ type historyRequest struct {
 	choice gateway.Choice             // selects segments of networks, besides the segments that are named
 	found  map[string][]gateway.Place // by query: the segments, if a search has found them already
 
-	pastMaps  []*gateway.Map // the other maps that its answers are judged by
-	deletedMS int64          // if it names a deleted query
+	deletedMS int64 // if it names a deleted query
 }
 
 // rankedAtOnce segments of a network are read at a time for a ranking, which keeps only the worst.
@@ -297,7 +296,7 @@ func (h *historyHandlers) read(ctx context.Context, r *historyRequest, places []
 				return nil, history.ErrTooLarge
 			}
 		}
-		return h.readPlaces(ctx, kept, r, places, period)
+		return h.readPlaces(ctx, kept, places, period)
 	})
 	if errors.Is(err, history.ErrTooLarge) {
 		return nil, invalid(r.fields.queries, "%v; ask for fewer queries or steps at a time", history.ErrTooLarge)

@@ -119,7 +119,7 @@ func (h *historyHandlers) namedSegments(ctx context.Context, r *historyRequest, 
 }
 
 // readPlaces returns the answers of all steps of each place in turn.
-func (h *historyHandlers) readPlaces(ctx context.Context, kept *history.History, r *historyRequest, places []gateway.Place, period *history.Period) (historyEvents, error) {
+func (h *historyHandlers) readPlaces(ctx context.Context, kept *history.History, places []gateway.Place, period *history.Period) (historyEvents, error) {
 	events := make(historyEvents, len(places)*period.Steps())
 	var whole []*view.Query
 	var wholeAt []int
@@ -129,7 +129,7 @@ func (h *historyHandlers) readPlaces(ctx context.Context, kept *history.History,
 		}
 		if places[first].Map == nil {
 			whole, wholeAt = append(whole, &places[first].Query.Query), append(wholeAt, first)
-		} else if err := h.readSegments(ctx, kept, r, places[first:end], period, events[first*period.Steps():end*period.Steps()]); err != nil {
+		} else if err := h.readSegments(ctx, kept, places[first:end], period, events[first*period.Steps():end*period.Steps()]); err != nil {
 			return nil, err
 		}
 	}
@@ -142,8 +142,8 @@ func (h *historyHandlers) readPlaces(ctx context.Context, kept *history.History,
 }
 
 // readSegments fills in the answers of some segments of one query. Each step is judged by the limit that the segment had then.
-func (h *historyHandlers) readSegments(ctx context.Context, kept *history.History, r *historyRequest, places []gateway.Place, period *history.Period, events historyEvents) error {
-	steps, past := period.Steps(), &pastLimits{historyHandlers: h, request: r, places: places, others: map[string][]gateway.Place{}}
+func (h *historyHandlers) readSegments(ctx context.Context, kept *history.History, places []gateway.Place, period *history.Period, events historyEvents) error {
+	steps, past := period.Steps(), &pastLimits{historyHandlers: h, places: places, others: map[string][]gateway.Place{}, numbers: map[string][]int32{}}
 	versions, err := answerSegments(ctx, kept, places, period, func(version string) ([]int32, error) { return past.numbersIn(ctx, version) },
 		func(place, step int, e gateway.Event) { events[place*steps+step] = e })
 	if err != nil {
@@ -165,7 +165,7 @@ func (h *historyHandlers) readSegments(ctx context.Context, kept *history.Histor
 		if len(some) == 0 || !slices.ContainsFunc(ofStep, isLatest) {
 			continue
 		}
-		_, err := answerSegments(ctx, kept, some, period, func(version string) ([]int32, error) { return h.numbersIn(ctx, version, some) },
+		_, err := answerSegments(ctx, kept, some, period, func(version string) ([]int32, error) { return past.numbersOfSome(ctx, version, at) },
 			func(place, step int, e gateway.Event) {
 				if isLatest(ofStep[step]) {
 					events[at[place]*steps+step] = e
@@ -191,7 +191,7 @@ func answerSegments(
 	}
 	return kept.AnswerSegments(ctx, &q.Query, asks, numbers, period, func(a *history.Answer) {
 		e := historyEvent(q, period, a)
-		e.Row = gateway.Row{Map: places[a.Query].Map, Segment: places[a.Query].Segment, Left: gateway.NotInStream, CloseCalls: a.CloseCalls}
+		e.Row = gateway.Row{Map: places[a.Query].Map, Segment: places[a.Query].Segment, PastLimit: places[a.Query].PastLimit, Left: gateway.NotInStream, CloseCalls: a.CloseCalls}
 		emit(a.Query, a.Step, e)
 	})
 }

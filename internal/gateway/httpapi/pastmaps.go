@@ -79,13 +79,16 @@ func (h *historyHandlers) eachMap(ctx context.Context, q *gateway.Query, whole a
 // pastLimits finds which of some segments had another limit in the versions that their bins have. It is used in one turn at the store.
 type pastLimits struct {
 	*historyHandlers
-	request *historyRequest
 	places  []gateway.Place
-	others  map[string][]gateway.Place // by version: each place on a map that has its limit of that time, or zero if its own map has. Nil if all are zero.
+	others  map[string][]gateway.Place // by version: each place with its limit of that time, or zero if its own map has that. Nil if all are zero.
+	numbers map[string][]int32         // by version
 }
 
 // numbersIn is that of historyHandlers, and also notes the version's limits.
 func (l *pastLimits) numbersIn(ctx context.Context, version string) ([]int32, error) {
+	if numbers := l.numbers[version]; numbers != nil {
+		return numbers, nil
+	}
 	numbers, m, err := l.findIn(ctx, version, l.places)
 	var others []gateway.Place
 	for i := 0; m != nil && err == nil && i < len(l.places); i++ {
@@ -96,23 +99,20 @@ func (l *pastLimits) numbersIn(ctx context.Context, version string) ([]int32, er
 		if others == nil {
 			others = make([]gateway.Place, len(l.places))
 		}
-		others[i], err = l.placeLike(ctx, p, m, s)
+		p.PastLimit = new(m.Limit(s, p.Query.Classes))
+		others[i] = p
 	}
-	l.others[version] = others
+	l.others[version], l.numbers[version] = others, numbers
 	return numbers, err
 }
 
-// placeLike returns a place with the limit of a segment of m. It prefers a map that the request holds already, so that
-// a hundred edits after one change of a limit cost the memory of one map.
-func (l *pastLimits) placeLike(ctx context.Context, p gateway.Place, m *roads.Map, s roads.Segment) (gateway.Place, error) {
-	for _, held := range l.request.pastMaps {
-		if same, found := held.Find(p.SegmentID()); found && held.Limit(same, p.Query.Classes) == m.Limit(s, p.Query.Classes) {
-			return gateway.Place{Query: p.Query, Map: held, Segment: same}, nil
-		}
+// numbersOfSome is numbersIn for the places at some indexes.
+func (l *pastLimits) numbersOfSome(ctx context.Context, version string, at []int) (some []int32, _ error) {
+	all, err := l.numbersIn(ctx, version)
+	for i := 0; err == nil && i < len(at); i++ {
+		some = append(some, all[at[i]])
 	}
-	held := gateway.NewMap(m)
-	l.request.pastMaps = append(l.request.pastMaps, held)
-	return gateway.Place{Query: p.Query, Map: held, Segment: s}, reserve(ctx, m.Bytes())
+	return some, err
 }
 
 // versionsOfSteps returns the versions of each step, the latest first, and notes their limits. It takes the steps' only versions, where
