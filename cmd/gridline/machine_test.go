@@ -1,11 +1,16 @@
 package main
 
 import (
+	"encoding/json"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 )
 
 func TestAMachineWithAMergerOrAGatewayNeedsANamedStoreBeyondLoopback(t *testing.T) {
@@ -32,16 +37,27 @@ func TestAMachineWithAMergerOrAGatewayNeedsANamedStoreBeyondLoopback(t *testing.
 }
 
 func TestARemovalThatWouldLeaveTooFewNodesIsRefusedBeforeItsFirstStep(t *testing.T) {
-	up := func(roles ...string) (nodes []api.NodeStatus) {
-		for _, role := range roles {
-			nodes = append(nodes, api.NodeStatus{Name: role, Role: role, Alive: true})
+	on := func(machine, roles string) (nodes []api.NodeStatus) {
+		for role := range strings.FieldsSeq(roles) {
+			nodes = append(nodes, api.NodeStatus{Name: role, Role: role, Machine: machine, Alive: true})
 		}
 		return nodes
 	}
-	leaving := up("coordinator", "station", "gateway")
 	for others, refused := range map[string]bool{"station station station gateway": false, "station station gateway": true, "station station station": true} {
-		if err := checkEnoughRemain(leaving, up(strings.Fields(others)...)); (err != nil) != refused {
-			t.Errorf("with %s left: %v", others, err)
+		var begun atomic.Bool
+		gateway := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/status" {
+				json.NewEncoder(w).Encode(api.ClusterStatus{Leader: "coordinator-0", Nodes: append(on("a", "coordinator station gateway"), on("b", others)...)})
+			} else if r.Method != http.MethodGet {
+				begun.Store(true)
+				http.Error(w, "this is far enough", http.StatusConflict)
+			}
+		}))
+		defer gateway.Close()
+		apiClient, err := client.New(client.Options{API: []string{gateway.URL}})
+		check(t, err)
+		if err := (&machineRemoveCommand{Hosts: []string{"a"}}).Run(t.Context(), apiClient); err == nil || begun.Load() == refused {
+			t.Errorf("with %s left, the first step is taken: %v; %v", others, begun.Load(), err)
 		}
 	}
 }
