@@ -73,26 +73,34 @@ func (c *Cluster) nameCoordinators(part Part) (*Part, error) {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	named, err := nameAll(part.Coordinators, former)
+	byPlace, err := nameAll(part.Coordinators, nil)
 	if err != nil {
 		return nil, fmt.Errorf("--coordinators: %w", err)
 	}
-	own := nameOn(named, part.Host)
 	folders, _ := fs.Glob(os.DirFS(c.dir), "coordinator-*")
+	named, err := nameAll(part.Coordinators, former)
+	if err != nil {
+		// The hosts do not show who is who. The former list is merely outdated, and the nodes learn the rest from the coordinators.
+		listed, own := nameOn(byPlace, part.Host) != "", nameOn(former, part.Host)
+		if listed && !slices.Contains(folders, own) || !listed && own != "" {
+			return nil, fmt.Errorf("--coordinators: %w", err)
+		}
+		slog.Warn("starting with the former coordinators", "coordinators", strings.Join(former, ","), "why", err)
+		part.Coordinators = former
+		return &part, nil
+	}
+	own := nameOn(named, part.Host)
 	if own != "" && len(folders) > 0 && !slices.Contains(folders, own) && !slices.Contains(part.Coordinators, own+"="+part.Host) {
 		return nil, fmt.Errorf("%s has the folder of %s, and this list would start %s beside it: %s", c.dir, folders[0], own, giveNames)
 	}
-	for i := range named {
-		if byPlace, host := CoordinatorAt(part.Coordinators, i); byPlace != nameOn(named, host) {
-			slog.Warn("the coordinators keep their names: a new machine needs this list", "coordinators", strings.Join(named, ","))
-			break
-		}
+	if !slices.Equal(named, byPlace) {
+		slog.Warn("the coordinators keep their names: one with an empty folder needs this list", "coordinators", strings.Join(named, ","))
 	}
 	part.Coordinators = named
 	return &part, nil
 }
 
-// keepNames is called once the machine serves, which shows that the names are right.
+// keepNames is called once the machine serves, so that a mistyped list is not kept.
 func (c *Cluster) keepNames() error {
 	c.mu.Lock()
 	part := c.config.Part

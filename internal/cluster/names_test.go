@@ -49,9 +49,35 @@ func TestCoordinatorsKeepTheirNamesWhenAHostLeavesTheList(t *testing.T) {
 			t.Errorf("with %s it runs %s: %v", step[0], line, err)
 		}
 	}
-	for _, list := range []string{"x,c,z", "x,c,c", "station-1=x,c,d", "coordinator-1=,c,d"} {
+	for _, list := range []string{"x,c,c", "station-1=x,c,d", "coordinator-1=,c,d"} {
 		if line, err := coordinatorsOf(config, list); err == nil {
 			t.Errorf("with %s it runs %s", list, line)
+		}
+	}
+}
+
+// Machines need no restart when the coordinators change, so what one remembers may not fit the list of its next start.
+func TestAMachineStartsWithItsFormerListIfTheNewOneHidesTheNames(t *testing.T) {
+	for former, list := range map[string]string{"a,b,c": "x,a,c", "a,b,c,d,e": "b,c,d,e,y", "a,b,d": "x,a,d"} {
+		config := scriptedMachine(t, "exec sleep 600", "")
+		config.Mergers = 1
+		_, err := coordinatorsOf(config, former)
+		line, again := coordinatorsOf(config, list)
+		if err != nil || again != nil || !strings.Contains(line, " coordinator-0=a:8400,coordinator-1=b:8400,") {
+			t.Errorf("with %s after %s it runs %s: %v, %v", list, former, line, err, again)
+		}
+	}
+}
+
+func TestAListThatHidesTheNamesNeitherAddsNorKeepsAMachinesOwnCoordinator(t *testing.T) {
+	for former, list := range map[string]string{"a,b,d": "c,a,d", "a,b,c": "x,a,d"} {
+		config := scriptedMachine(t, "exec sleep 600", "")
+		config.Mergers = 1
+		if _, err := coordinatorsOf(config, former); err != nil {
+			t.Fatal(err)
+		}
+		if line, err := coordinatorsOf(config, list); err == nil {
+			t.Errorf("with %s after %s it runs %s", list, former, line)
 		}
 	}
 }
