@@ -709,6 +709,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [Adding late_s to a city file stopped the coordinators](late-s-changed-a-fixed-default.md)
 - [With Helm, fewer coordinators left no leader, and more never joined](fewer-coordinators-in-helm-left-no-leader.md)
 - [Coordinators were named by their places in a list](coordinators-were-named-by-their-places.md)
+- [Remembered names kept machines from starting](remembered-names-kept-machines-from-starting.md)
+- [A machine with an empty disk misnumbered the coordinators](an-empty-machine-misnumbered-the-coordinators.md)
 - [An old store was served beside stations that knew better](an-old-store-was-served-beside-stations-that-knew-better.md)
 - [A coordinator with the old program waited for ever after the finalizing](an-old-coordinator-waited-after-finalizing.md)
 - [An export's last write reached Kafka after its successor's](an-ended-export-went-on-writing.md) **Open.**

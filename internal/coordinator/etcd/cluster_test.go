@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -99,4 +100,22 @@ func TestAMemberThatCopiesALogWhichItIsTooOldForStops(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Errorf("it waits, and says %q", c.members[2].Obstacle())
 	}
+}
+
+// Its machine has lost its disk, and has numbered a list from which the first host has gone.
+func TestAMemberWithAMisnumberedListHearsNobodyAndSaysWhy(t *testing.T) {
+	c := newTestCluster(t)
+	c.found("ours")
+	c.stop(2)
+	c.wipe(2)
+	urls := c.configs[2].Peers
+	c.configs[2].Name = "member-1"
+	c.configs[2].Peers = map[string]string{"member-2": urls["member-0"], "member-0": urls["member-1"], "member-1": urls["member-2"]}
+	c.start(2)
+	c.awaitObstacle(2, "member-1 runs in the place of member-0")
+	c.await("the others to miss it", func() bool { return !slices.Contains(c.members[0].status().Hears, "member-2") })
+	if hears := c.members[2].status().Hears; len(hears) > 0 {
+		t.Errorf("it hears %v", hears)
+	}
+	c.write(1)
 }

@@ -87,6 +87,7 @@ type Embedded struct {
 	running atomic.Pointer[running]
 
 	unwritable atomic.Pointer[string] // why the member cannot save a vote, while it cannot
+	misnamed   sync.Map               // by a peer's name, the other name that answers at its URL
 
 	life   context.Context // ends when the member has stopped for good, with the reason
 	end    context.CancelCauseFunc
@@ -423,6 +424,11 @@ func (e *Embedded) Obstacle() (sentence string) {
 	}
 	if len(e.config.Peers) > 1 {
 		e.decide(func(m *quorum.Member, _ time.Duration) { sentence = m.Obstacle() })
+	}
+	for _, peer := range e.peers() {
+		if found, is := e.misnamed.Load(peer); is && sentence != "" {
+			return fmt.Sprintf(`%s runs in the place of %s. Start whichever machine has the wrong list with --coordinators as NAME=HOST, and the names that "gridline coordinators" shows. %s`, found, peer, sentence)
+		}
 	}
 	return sentence
 }

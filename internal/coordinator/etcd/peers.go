@@ -68,7 +68,11 @@ func (e *Embedded) fetchStatus(ctx context.Context, peer string, registration ur
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	err = e.call(ctx, peer, statusPath+"?"+registration.Encode(), &s)
-	s.Name = peer
+	if err == nil && s.Name != peer { // It would otherwise be counted under a name that is not its own, perhaps beside its own.
+		e.misnamed.Store(peer, s.Name)
+		return quorum.Status{}, fmt.Errorf("%s runs in the place of %s", s.Name, peer)
+	}
+	e.misnamed.Delete(peer)
 	return s, err
 }
 

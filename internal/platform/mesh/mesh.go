@@ -59,6 +59,8 @@ type Mesh struct {
 	// that it refuses is dropped undecoded: some kinds are compressed, and a few bytes of them could keep a reader from all its other
 	// connections.
 	MaySend func(from view.Role, kind wire.Message) bool
+	// FoundOther, if set before the mesh is used, is told of a node that has answered at the address which was given for another.
+	FoundOther func(wanted, found, address string)
 
 	unauthenticated access.Unauthenticated
 	self            greeting

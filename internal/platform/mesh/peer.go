@@ -101,6 +101,9 @@ func (p *peer) connect(address string) (*conn, error) {
 	c, err := p.mesh.greet(socket, true)
 	if err == nil && c.remote.Name != p.name {
 		c.socket.Close()
+		if p.mesh.FoundOther != nil {
+			p.mesh.FoundOther(p.name, c.remote.Name, address)
+		}
 		return nil, fmt.Errorf("the node at %s is %s", address, c.remote.Name)
 	}
 	return c, err

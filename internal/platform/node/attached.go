@@ -70,6 +70,13 @@ func (a *Attached) View() *view.View { return &a.view }
 // Started reports whether the role has seen a bootstrapped cluster.
 func (a *Attached) Started() bool { return a.started }
 
+// AddCoordinator adds one to those that the node tries.
+func (a *Attached) AddCoordinator(name string) {
+	if !slices.Contains(a.coordinators, name) {
+		a.coordinators = append(a.coordinators, name)
+	}
+}
+
 // HeartbeatNow causes a heartbeat to be sent at once. It is for the role to call.
 func (a *Attached) HeartbeatNow() { a.due = 0 }
 
@@ -162,9 +169,7 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.Coordinators)) { // Some may have been added since this node was started.
-		if !slices.Contains(a.coordinators, name) {
-			a.coordinators = append(a.coordinators, name)
-		}
+		a.AddCoordinator(name)
 	}
 	switch {
 	case m.Refusal != "":

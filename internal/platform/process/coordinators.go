@@ -1,6 +1,12 @@
 package process
 
-import "maps"
+import (
+	"maps"
+
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/trust"
+)
 
 // coordinatorAddresses finds a coordinator that has moved or been added since this node was started. An address that the node is told of
 // may not work from here, so it takes turns with the configured one.
@@ -24,6 +30,16 @@ func (c *coordinatorAddresses) add(name, address string) {
 		c.configured[name], c.inUse[name] = address, address
 	}
 	c.learn(name, address)
+}
+
+// findCoordinator takes a coordinator's word for its own name. A machine with an empty folder can only guess the names from its list of hosts.
+func (p *Process) findCoordinator(wanted, found, address string) {
+	p.Do(func(node.Now) {
+		if _, listed := p.coordinators.configured[wanted]; listed && trust.RoleOf(found) == view.Coordinator {
+			p.coordinators.add(found, address)
+			p.attached.AddCoordinator(found)
+		}
+	})
 }
 
 // UseCoordinators gives a coordinator the addresses of its peers, which outrank its flags. It must be called within Do.

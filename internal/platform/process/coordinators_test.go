@@ -2,6 +2,7 @@ package process
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -59,5 +60,32 @@ func TestANodeLeavesACoordinatorThatHasBeenReplacedAndStillRuns(t *testing.T) {
 	case <-reached.Done():
 	case <-time.After(30 * time.Second):
 		t.Error("the merger stays with the coordinator that was replaced")
+	}
+}
+
+// An idleRole is never started, since no view comes.
+type idleRole struct{ node.Role }
+
+func TestANodeFindsACoordinatorThatItsFlagsGiveAnotherName(t *testing.T) {
+	open := func(name string, coordinators map[string]string) *Process {
+		p, err := Open(Options{Dir: t.TempDir(), Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", Coordinators: coordinators}, view.Node{Name: name})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return p
+	}
+	coordinator := open("coordinator-3", nil)
+	merger := open("merger-0", map[string]string{"coordinator-0": coordinator.Self.Address})
+	reached, reach := context.WithCancel(t.Context())
+	defer reach()
+
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { coordinator.Run(t.Context(), talker{func(string) { reach() }, func() {}}) })
+	running.Go(func() { merger.Serve(t.Context(), idleRole{}) })
+	select {
+	case <-reached.Done():
+	case <-time.After(30 * time.Second):
+		t.Error("no heartbeat reaches the coordinator")
 	}
 }

@@ -177,6 +177,7 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 		go logic.neighbours.keepConnected(ctx, p.mesh.Connect)
 	}
 	p.attached = node.Attach(logic, p, p.Self, p.folder.Cluster, coordinators)
+	p.mesh.FoundOther = p.findCoordinator
 	p.attached.Memory = p.memory
 	p.attached.OnVersion = p.folder.raiseFormat
 	p.attached.KeepWitnessIn(p.folder.files)
