@@ -78,6 +78,7 @@ func (c *Cluster) nameCoordinators(part Part) (*Part, error) {
 		return nil, fmt.Errorf("--coordinators: %w", err)
 	}
 	folders, _ := fs.Glob(os.DirFS(c.dir), "coordinator-*")
+	folders = slices.DeleteFunc(folders, func(name string) bool { return strings.HasSuffix(name, removedSuffix) })
 	named, err := nameAll(part.Coordinators, former)
 	if err != nil {
 		// The hosts do not show who is who. The former list is merely outdated, and the nodes learn the rest from the coordinators.

@@ -3,11 +3,14 @@ package cluster
 import (
 	"errors"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
+	"github.com/gridline/gridline/internal/lab/mockserver"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -110,6 +113,28 @@ func TestARemovedNodeIsNotStartedAgainButASupersededOneMayBe(t *testing.T) {
 		if !errors.Is(err, want) {
 			t.Errorf("after %q, the next start gives %v", why, err)
 		}
+	}
+}
+
+func TestARemovedMachineDoesNotStartItsCoordinatorAgain(t *testing.T) {
+	config := scriptedMachine(t, `[ $1 = coordinator ] && exec sleep 600; echo gridline: error: `+node.Removed+"; exit 3", "")
+	config.Part.Coordinators = []string{"a", "b", "c", "d"}
+	health := mockserver.Start(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, quorum.Removed, http.StatusServiceUnavailable)
+	}))
+	defer health.Close()
+	c, err := Launch(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.node("coordinator-2").HTTP = health.URL
+	c.Supervise(t.Context(), slog.New(slog.DiscardHandler))
+	c.Stop()
+	if c, err = Launch(config); err == nil {
+		c.Stop()
+	}
+	if !errors.Is(err, node.ErrSuperseded) {
+		t.Errorf("the next start gives %v", err)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -24,15 +23,14 @@ func (c *Cluster) CheckMayRestart() error {
 	return nil
 }
 
-func (c *Cluster) removalMark(name string) string { return filepath.Join(c.dir, name+".removed") }
+const removedSuffix = ".removed"
 
-// noteRemoval marks a node that has stopped for good, if that was for its removal.
-func (c *Cluster) noteRemoval(n Node) error {
-	why := exitLine(n.Log)
-	if !strings.Contains(why, node.Removed) {
-		return nil
+func (c *Cluster) removalMark(name string) string { return filepath.Join(c.dir, name+removedSuffix) }
+
+func (c *Cluster) markRemoved(name, why string, log *slog.Logger) {
+	if err := disk.ReplacePrivate(c.removalMark(name), []byte(why+"\n")); err != nil {
+		log.Error("cannot mark a node as removed, so do not start this machine again", "node", name, "error", err)
 	}
-	return disk.ReplacePrivate(c.removalMark(n.Name), []byte(why+"\n"))
 }
 
 // leaveOutRemoved drops the nodes that are marked, and fails if that leaves none.

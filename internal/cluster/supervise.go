@@ -34,7 +34,7 @@ func (c *Cluster) Supervise(ctx context.Context, log *slog.Logger) {
 		following.Go(func() { c.followCoordinators(ctx, log) })
 		following.Go(func() {
 			defer stop()
-			c.awaitRemoval(ctx)
+			c.awaitRemoval(ctx, log)
 		})
 	}
 	watchers.Wait()
@@ -44,8 +44,8 @@ func (c *Cluster) Supervise(ctx context.Context, log *slog.Logger) {
 
 // awaitRemoval returns when ctx ends, or the machine's only node that is left is a coordinator that has been removed too.
 // Such a coordinator does not stop by itself, since it may have been started in order to be added again.
-// So where it is the only node, it must first have been healthy.
-func (c *Cluster) awaitRemoval(ctx context.Context) {
+// So where it is the only node, it must first have been healthy, and gets no mark.
+func (c *Cluster) awaitRemoval(ctx context.Context, log *slog.Logger) {
 	for served := false; ; {
 		select {
 		case <-time.After(time.Second):
@@ -60,6 +60,9 @@ func (c *Cluster) awaitRemoval(ctx context.Context) {
 		if err := c.health(ctx, left[0]); err == nil {
 			served = true
 		} else if (served || len(all) > 1) && strings.Contains(err.Error(), quorum.Removed) {
+			if len(all) > 1 {
+				c.markRemoved(left[0].Name, quorum.Removed, log)
+			}
 			return
 		}
 	}
@@ -73,9 +76,10 @@ func (c *Cluster) supervise(ctx context.Context, n Node, log *slog.Logger) {
 		case <-ctx.Done():
 		}
 		if c.Superseded(n.Name) {
-			log.Error("not restarting a node that was removed, or whose name another process has taken", "node", n.Name, "last_output", exitLine(n.Log))
-			if err := c.noteRemoval(n); err != nil {
-				log.Error("cannot mark a node as removed, so do not start this machine again", "node", n.Name, "error", err)
+			why := exitLine(n.Log)
+			log.Error("not restarting a node that was removed, or whose name another process has taken", "node", n.Name, "last_output", why)
+			if strings.Contains(why, node.Removed) {
+				c.markRemoved(n.Name, why, log)
 			}
 			return
 		}

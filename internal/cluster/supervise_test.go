@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"log/slog"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -29,7 +30,7 @@ func TestAMachineOfOneCoordinatorStopsAtItsRemovalButWaitsToBeAddedAgain(t *test
 	c := &Cluster{
 		healthClient: server.Client(), nodes: []Node{{Name: name, Role: view.Coordinator, HTTP: server.URL}}, children: map[string]*child{name: {}},
 	}
-	c.awaitRemoval(ctx)
+	c.awaitRemoval(ctx, slog.New(slog.DiscardHandler))
 	if asked.Load() != healthyAt+1 {
 		t.Errorf("it stopped after %d questions", asked.Load())
 	}

@@ -12,3 +12,5 @@ A superseded node gets no mark, since an operator may want that one back, and it
 **Cost.** Adding a removed machine again takes deleting its marks. A single node under `gridline@` has no mark, and must be disabled as before.
 
 **Test.** `TestARemovedNodeIsNotStartedAgainButASupersededOneMayBe` in internal/cluster.
+
+A test of this fix found that a removed machine's coordinator had no mark, and was started again to idle. It now gets one, unless it is the machine's only node: `TestARemovedMachineDoesNotStartItsCoordinatorAgain`.
