@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -429,6 +430,22 @@ func TestANewLeaderDoesNotCallStationsDownThatAreAboutToCall(t *testing.T) {
 	for _, n := range status.Nodes {
 		if view.Role(n.Role) == view.Station && !n.Alive {
 			t.Errorf("%s is called down", n.Name)
+		}
+	}
+}
+
+// After some seconds without a leader, nodes try only two coordinators a second.
+func TestALeaderThatFollowsAnOutageCallsNoRunningNodeDown(t *testing.T) {
+	known.Bug(t, "a-late-leader-calls-running-nodes-down")
+	for outage := 4 * time.Second; outage < 6*time.Second; outage += 100 * time.Millisecond {
+		w := bootstrappedCluster(t, 6)
+		w.kill("coordinator-0")
+		w.Run(outage)
+		w.elect("coordinator-2")
+		for _, n := range w.expect(nil, control.Request{Status: true}).Status.Nodes {
+			if view.Role(n.Role) != view.Coordinator && !n.Alive {
+				t.Errorf("after %v, %s is called down", outage, n.Name)
+			}
 		}
 	}
 }

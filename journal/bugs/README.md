@@ -730,6 +730,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A damaged map in the store was never mended](a-damaged-map-was-never-mended.md)
 - [A merger that was cut off went on with the old map](a-cut-off-merger-went-on-with-the-old-map.md)
 - [A closed street's history was refused](a-closed-streets-history-was-refused.md)
+- [With TLS, coordinators whose clocks are all days behind elect no leader](slow-clocks-of-all-coordinators-leave-no-leader-with-tls.md) **Open.**
+- [After an outage, a new leader calls running nodes down for a moment](a-late-leader-calls-running-nodes-down.md) **Open.**
 - [With TLS, a clock past the end of the certificates keeps a node out](a-clock-past-the-certificates-keeps-a-node-out.md) **Open.**
 - [A network's bin kept each of its steps apart](a-bin-kept-each-of-its-steps-apart.md)
 - [One token's dense maps starved the city's own network, and cost it nothing](dense-maps-starved-the-other-networks.md)
