@@ -1,6 +1,7 @@
 package station
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -104,4 +105,19 @@ func TestAReadingThatHasExpiredStaysSoAfterARaise(t *testing.T) {
 	c.await(time.Minute, "the raise", func() bool { return c.statedFrom() != 0 })
 	c.Run(20 * sec)
 	writer.want(old, reading.Expired)
+}
+
+// A raise lengthens the retention, but brings back no frame that had expired. So nobody lacks those.
+func TestTheOthersStayHealthyWhenAStationDiesAfterARaise(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1, func(f *city.File) { f.LateS, f.RetentionS, f.HistoryBinS, f.HistoryHoldS = 5, 10, 10, 10 })
+	members := c.members(0)
+	c.await(20*time.Minute, "the first frames' expiry", func() bool { return members[0].frames.Expired(0, c.first+10) })
+	c.ask(control.Request{RaiseLate: 3600})
+	c.await(time.Minute, "the raise", func() bool { return c.statedFrom() != 0 })
+	c.Run(20 * sec)
+	members[2].powerOff()
+	c.await(time.Minute, "the replacement", func() bool { return !slices.Contains(c.row(0).Members, members[2].id) })
+	c.Run(10 * sec)
+	c.awaitHealth(time.Minute)
 }

@@ -738,6 +738,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [One token could take all networks, queries on them and rules with selectors](a-token-could-take-every-network.md)
 - [A retired group held up every later raise of `late_s`](a-retired-group-held-up-every-raise.md)
 - [A raise of `late_s` made expired readings `unknown`](a-raise-made-expired-readings-unknown.md)
+- [After a raise of `late_s`, one dead station made the others unhealthy](a-raise-and-a-dead-station-made-the-others-unhealthy.md)
 - [The first episode of a long outage was posted among later ones](the-first-episode-of-an-outage-lost-its-turn.md)
 - [A removed history got its last bins back](late-bins-brought-a-removed-history-back.md)
 - [Seats move after all stations are healthy](seats-move-after-all-are-healthy.md) **Open.**

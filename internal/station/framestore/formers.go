@@ -78,7 +78,8 @@ func (st *Store) mayFillGaps(idx *seriesIndex) []city.StationID {
 	if idx.series.Delay != 0 || !st.isMember(group) {
 		return nil
 	}
-	wanted := st.Wanted(group, st.oldest(group, max(idx.age.second, st.newest)), Margin)
+	// After a raise of late_s the store would keep older frames than these, but they have expired everywhere.
+	wanted := min(st.view.City.Schedule.Retained(max(idx.age.second, st.newest)), st.HeldFrom(group))
 	for i, epochs := 0, st.view.Groups[group].Epochs; i < len(epochs); i++ {
 		e := &epochs[i]
 		if from, to := max(e.First, wanted), e.Record.Second; e.Closed && e.First != 0 && from <= to {
