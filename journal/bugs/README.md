@@ -14,6 +14,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A writer told another group of a copy that only it had](a-writer-vouched-for-a-copy-that-only-it-had.md)
 - [A station was healthy without being a whole copy](a-station-was-healthy-without-a-whole-copy.md)
 - [An error of the disk was taken for damaged contents](a-read-error-was-taken-for-damage.md)
+- [Frames that could not be synced at a start were never handed off](frames-that-could-not-be-synced-were-not-handed-off.md)
 - [Disks that were given up were not taken back, though nothing spoke against it](found-disks-were-not-taken-back.md)
 - [Disks that were given up are not taken back once a reading has been sent again](found-disks-are-not-taken-back-after-a-resend.md) **Open.**
 - [After an upgrade, a stale note takes a later jam for its own](a-stale-note-takes-a-later-jam.md)

@@ -104,10 +104,11 @@ func (idx *seriesIndex) sums(from, to reading.Second) []uint64 {
 	return sums
 }
 
-// offered is the digest that other stations are sent. It includes the unreadable frames, so that a station which lacks them asks.
+// offered is the digest that other stations are sent. It includes the unreadable and the unsynced frames, which may be the last
+// copies, so that a station which lacks them asks.
 func (idx *seriesIndex) offered(from, to reading.Second) (digest uint64) {
 	for _, e := range idx.between(from, to) {
-		if !e.damaged || e.unreadable {
+		if !e.damaged || e.unreadable || e.unsynced {
 			digest += e.sum
 		}
 	}

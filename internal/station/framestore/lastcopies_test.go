@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -123,6 +124,31 @@ func TestASubstituteThatNoRowNamesKeepsItsFramesUntilAnOperatorCopiesThem(t *tes
 		t.Error("a stranger is believed, or its disk may be thrown away")
 	}
 	c.stations[3].copySegmentsOf(c.stations[0])
+	c.seal(60, 5)
+	c.mustBeComplete()
+}
+
+// A start syncs the file that the last process was writing. On shared storage that can fail at all the members together.
+func TestFramesThatCouldNotBeSyncedAtAStartAreHandedOff(t *testing.T) {
+	c := newTestCluster(t, 1, 6)
+	c.view.City.Schedule = schedule.New(500, 60, 86400) // so that one file has all these seconds
+	c.seal(200, 5)
+	for _, s := range c.stations[:3] {
+		if err := s.sync(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, s := range c.stations[:3] {
+		s.disk.FailSyncs(1)
+		s.start()
+	}
+	c.seal(60, 5)
+	for _, s := range c.stations[:3] {
+		if damaged := s.Stats().Damaged; damaged > 0 {
+			t.Errorf("station %d has not written %d frames again", s.id, damaged)
+		}
+	}
+	c.setMembers(3, 4, 5)
 	c.seal(60, 5)
 	c.mustBeComplete()
 }
