@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -99,4 +100,18 @@ func TestFramesAreMadeOfALogThatCouldNotBeReadForAWhile(t *testing.T) {
 	}
 	c.awaitHealth(30 * sec)
 	c.wantFrame(at)
+}
+
+// Digests are read only at a start, so this is a disk on which only some old files can never be read again.
+func TestAStationWithABadSectorStartsAndCatchesUp(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "a-bad-sector-keeps-a-station-from-starting")
+	c := newRing(t, 1)
+	c.Run(time.Minute)
+	n := c.members(0)[0]
+	n.Failed = func(err error) { t.Errorf("the station has stopped: %v", err) }
+	n.disk.FailReads("digests/")
+	n.kill()
+	n.start()
+	c.awaitHealth(30 * sec)
 }

@@ -420,6 +420,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Crash
 
+- [A bad sector keeps a station from starting](a-bad-sector-keeps-a-station-from-starting.md) **Open.**
 - [A Kafka export could not write to a topic with a lowered message limit](a-kafka-export-ignored-the-topics-limit.md)
 - [A small map of long streets took a gateway past its memory](a-maps-index-was-reserved-by-its-vertices.md)
 - [A map with repeated or shared vertices stopped all alerts, and a route on it killed a gateway](a-degenerate-map-stopped-alerts-and-killed-gateways.md)
