@@ -132,8 +132,9 @@ func (c *coreData) convertUnits() {
 }
 
 // timeOf finds the minute to which a vehicle's secMark belongs. Copies that were heard by several roadside units must get the same time, or
-// they would count twice. So a clock is believed only if it comes near to the secMark: first the unit's, which still holds for a log that
-// is sent hours later, and then the ODE's. A message that has only the ODE's time is taken to be less than 55 s old.
+// they would count twice. So a clock is believed only if it comes near to the secMark: first the ODE's, unless the unit's shows that the
+// message was a minute on its way, and then the unit's, which still holds for a log that is sent hours later.
+// A message that has only the ODE's time is taken to be less than 55 s old.
 func (m *odeMessage) timeOf(secMark *int64) (int64, error) {
 	const minute, ahead, near = 60_000, 5_000, 15_000
 	if secMark == nil || *secMark < 0 || *secMark >= minute {
@@ -145,13 +146,16 @@ func (m *odeMessage) timeOf(secMark *int64) (int64, error) {
 		return lastUpTo(received + ahead), err
 	}
 	heard, err := parseODETime(m.Metadata.GeneratedAt)
-	if t := lastUpTo(heard + near); err != nil || t >= heard-near {
-		return t, err
+	if err != nil {
+		return 0, err
 	}
-	if t := lastUpTo(received + ahead); t >= received-near && heard-minute < t && t < heard+minute {
+	if t := lastUpTo(received + ahead); t >= received-near && heard+ahead-minute < t && t < heard+minute/2 {
 		return t, nil
 	}
-	return 0, errors.New("secMark: it is far from both recordGeneratedAt and odeReceivedAt, so its minute is unknown; check the roadside unit's clock")
+	if t := lastUpTo(heard + near); t >= heard-near {
+		return t, nil
+	}
+	return 0, errors.New("secMark: recordGeneratedAt is far from it, and odeReceivedAt does not settle its minute; check the roadside unit's clock")
 }
 
 func parseODETime(text string) (millis int64, _ error) {

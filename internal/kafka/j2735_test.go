@@ -40,12 +40,21 @@ func TestBothLayoutsOfASafetyMessageGiveTheSameReading(t *testing.T) {
 
 func TestAUnitsWrongClockNeverMovesAMessageToAnotherMinute(t *testing.T) {
 	sent := time.Date(2027, 3, 1, 8, 14, 59, 900e6, time.UTC)
-	for _, delay := range []time.Duration{0, 3 * time.Hour} {
-		for off := -44 * time.Second; off <= 44*time.Second; off += time.Second {
-			got, problems := DecodeODE([]byte(strings.NewReplacer(
-				`At": ""`, `At": "`+sent.Add(off).Format(time.RFC3339Nano)+`"`, "2027-03-01T08:14:59.950Z", sent.Add(delay).Format(time.RFC3339Nano)).Replace(inUnits)))
-			if canTell := delay == 0 || off.Abs() <= 15*time.Second; canTell && (len(got) != 1 || got[0].Time != sent.UnixMilli()) || !canTell && len(got) > 0 {
-				t.Errorf("with a clock that is off by %v, and a delay of %v: %+v, %v", off, delay, got, problems)
+	const hours = 3 * 3600
+	// All in seconds: the clock's errors, the delays on the way to the ODE, and whether the message may be refused.
+	for _, c := range []struct {
+		offFrom, offTo, delayFrom, delayTo int
+		mayBeBad                           bool
+	}{{-15, 15, 0, 130, false}, {-15, 15, hours, hours, false}, {-29, 54, 0, 15, false}, {-29, 29, 0, 130, true}, {-44, 44, 0, 15, true}, {-44, 44, hours, hours, true}} {
+		for off := c.offFrom; off <= c.offTo; off++ {
+			for delay := c.delayFrom; delay <= c.delayTo; delay += 5 {
+				after := func(seconds int) string {
+					return sent.Add(time.Duration(seconds) * time.Second).Format(time.RFC3339Nano)
+				}
+				got, problems := DecodeODE([]byte(strings.NewReplacer(`At": ""`, `At": "`+after(off)+`"`, "2027-03-01T08:14:59.950Z", after(delay)).Replace(inUnits)))
+				if len(got) == 0 && !c.mayBeBad || len(got) > 0 && got[0].Time != sent.UnixMilli() {
+					t.Fatalf("with a clock that is off by %d s, and a delay of %d s: %+v, %v", off, delay, got, problems)
+				}
 			}
 		}
 	}
