@@ -3,10 +3,12 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/track"
@@ -14,7 +16,8 @@ import (
 
 const (
 	// A reader that begins in the middle of a partition looks back for a tenth of late_s at most. It goes no further after longestLookBack,
-	// and where live readings would wait only for a few headings, it stops then even if it has read nothing.
+	// and where live readings would wait only for a few headings, it stops then even if it has read nothing. A source that thins has
+	// longestLookBack in any city, since it would count a whole fleet twice.
 	longestLookBack = time.Second
 	// It reads firstLookBack messages, then lookBackFactor times as many, and so on up to lastLookBack.
 	firstLookBack, lookBackFactor, lastLookBack = 1 << 8, 16, 1 << 20
@@ -53,20 +56,58 @@ func (s *Source) takeOver(ctx context.Context, begins map[string]map[int32]kgo.O
 			ends[topicPartition{topic, number}] = begin.EpochOffset().Offset
 		}
 	}
-	if s.Thinner.Every == 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, longestLookBack)
-		defer cancel()
-	}
-	s.lookBack(ctx, ends, s.Thinner.Inherit)
+	s.lookBack(ctx, ends, s.takeOverPatience(), s.Thinner.Inherit)
 	return begins, nil
+}
+
+func (s *Source) takeOverPatience() time.Duration {
+	if s.Thinner.Every > 0 {
+		return max(s.lookBackPatience(), longestLookBack)
+	}
+	return min(s.lookBackPatience(), longestLookBack)
+}
+
+func (s *Source) lookBackPatience() time.Duration {
+	return min(s.Stations.Schedule().Longest()/10, settleWithin)
+}
+
+// dropUnreadable removes the partitions from which a look back would wait for messages in vain: retention has taken all
+// before the offset, or their broker is down. If no broker replies in time, it removes none.
+func dropUnreadable(ctx context.Context, brokers kmsg.Requestor, ends map[topicPartition]int64, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	asked := map[string][]kmsg.ListOffsetsRequestTopicPartition{}
+	for of := range ends {
+		start := kmsg.NewListOffsetsRequestTopicPartition()
+		start.Partition, start.Timestamp = of.number, earliest
+		asked[of.topic] = append(asked[of.topic], start)
+	}
+	request := kmsg.NewPtrListOffsetsRequest()
+	for topic, partitions := range asked {
+		request.Topics = append(request.Topics, kmsg.ListOffsetsRequestTopic{Topic: topic, Partitions: partitions})
+	}
+	reply, _ := request.RequestWith(ctx, brokers) // After an error it still has what the other brokers said.
+	if reply == nil || len(reply.Topics) == 0 {
+		return
+	}
+	readable := map[topicPartition]bool{}
+	for _, t := range reply.Topics {
+		for _, p := range t.Partitions {
+			of := topicPartition{t.Topic, p.Partition}
+			readable[of] = p.ErrorCode == 0 && p.Offset < ends[of]
+		}
+	}
+	maps.DeleteFunc(ends, func(of topicPartition, _ int64) bool { return !readable[of] })
 }
 
 // lookBack reads the messages before some offsets, ever further back until its time is over. It sends nothing, and shows their readings to see.
 // It returns a Filler that has followed the vehicles up to those offsets.
-func (s *Source) lookBack(ctx context.Context, ends map[topicPartition]int64, see func([]reading.Reading)) *track.Filler {
-	ctx, cancel := context.WithTimeout(ctx, min(s.Stations.Schedule().Longest()/10, settleWithin))
+func (s *Source) lookBack(ctx context.Context, ends map[topicPartition]int64, patience time.Duration, see func([]reading.Reading)) *track.Filler {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	if patience >= longestLookBack { // With less, the question would take the time that it is to save.
+		dropUnreadable(ctx, s.live.consumer, ends, min(patience/2, lookTimeout))
+	}
 	enough := time.Now().Add(longestLookBack)
 	r, unreported, followed := &reader{forget: func(string) { cancel() }}, NewTally(), new(track.Filler)
 	if s.connect(r) != nil {
@@ -129,5 +170,5 @@ func (r *replayer) follow(ctx context.Context, fail func(error)) {
 			r.readTo[l] = ends[l.topicPartition]
 		}
 	}
-	r.headings = r.lookBack(ctx, ends, func([]reading.Reading) {})
+	r.headings = r.lookBack(ctx, ends, r.lookBackPatience(), func([]reading.Reading) {})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/schedule"
 	"github.com/gridline/gridline/internal/model/track"
 )
 
@@ -83,5 +84,22 @@ func TestAVehiclesReadingsInSeveralPartitionsAreFollowedInOrderOfTime(t *testing
 func TestASourceThatStartsHoldsUpNoLiveReading(t *testing.T) {
 	if b := newSource(stands(60)).read(t.Context(), lastMessage(40)); len(b.readings) != 1 {
 		t.Errorf("%+v are sent at once", b.readings)
+	}
+}
+
+func TestALookBackLeavesOutThePartitionsThatWouldKeepItWaiting(t *testing.T) {
+	// All three begin at offset 0, and the last has no leader.
+	ends := map[topicPartition]int64{{"readings", 0}: 0, {"readings", 1}: 9, {"readings", 2}: 9}
+	dropUnreadable(t.Context(), threePartitions{}, ends, time.Minute)
+	if len(ends) != 1 || ends[topicPartition{"readings", 1}] != 9 {
+		t.Errorf("it reads before %v", ends)
+	}
+}
+
+func TestASourceThatThinsHasTimeToLookBackInACityWithoutLateReadings(t *testing.T) {
+	s := newSource()
+	s.Stations.city.Schedule, s.Thinner.Every = schedule.New(500, 0, 0), 30*time.Second
+	if got := s.takeOverPatience(); got != longestLookBack {
+		t.Errorf("it has %v", got)
 	}
 }
