@@ -9,11 +9,13 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"maps"
 	"net"
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -120,7 +122,10 @@ func (s *Sink) Write(ctx context.Context, answers []api.Answer) error {
 // IsDown reports whether an error may only mean that the brokers are down or starting.
 func IsDown(err error) bool {
 	failure, ofNetwork := errors.AsType[*net.OpError](err)
-	return ofNetwork && failure.Op != "remote error" || kerr.IsRetriable(err) // TLS gives that name to a refusal.
+	unreachable := ofNetwork && failure.Op != "remote error" // TLS gives that name to a refusal.
+	// What forwards a dead broker's port hangs up at once. A broker that misses SASL does so later, and only the library's words tell that.
+	hungUp := errors.Is(err, io.EOF) && !strings.Contains(err.Error(), "SASL")
+	return unreachable || hungUp || kerr.IsRetriable(err) || errors.Is(err, context.DeadlineExceeded)
 }
 
 // A Followed is what a Sink needs to know of a query to find its place.

@@ -41,3 +41,25 @@ func TestASinkAsksForTheEndOfTheLeadersLog(t *testing.T) {
 		t.Error("it would not be told of messages that a replica lacks")
 	}
 }
+
+func TestBrokersAreDownIfWhatForwardsTheirPortHangsUp(t *testing.T) {
+	forwarder, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer forwarder.Close()
+	go func() {
+		for conn, err := forwarder.Accept(); err == nil; conn, err = forwarder.Accept() {
+			conn.Read(make([]byte, 4096))
+			conn.Close()
+		}
+	}()
+	sink, err := NewSink([]string{forwarder.Addr().String()}, "answers", []kgo.Opt{kgo.RequestRetries(0)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer sink.Close()
+	if _, _, err := sink.Latest(t.Context(), nil, 0); !IsDown(err) {
+		t.Errorf("an export would end with: %v", err)
+	}
+}
