@@ -75,14 +75,21 @@ func (a *attempt) status(i int32) *ReadingStatus { return &a.statuses[a.indexInC
 
 // followedBy returns a new attempt for some of a's readings.
 func (a *attempt) followedBy(indexes []int32) *attempt {
-	if 2*a.open > len(a.statuses) {
-		return newAttempt(a.submission, a.stock, indexes)
+	next := newAttempt(a.submission, a.stock, indexes)
+	next.shrinkStock()
+	return next
+}
+
+// shrinkStock gives an attempt that has not been sent a copy of its own readings, if most of its stock is settled.
+func (a *attempt) shrinkStock() {
+	if 2*a.open > len(a.readings) {
+		return
 	}
-	few := stock{make([]Reading, len(indexes)), make([]int32, len(indexes))}
-	for j, i := range indexes {
+	few := stock{make([]Reading, len(a.indexes)), make([]int32, len(a.indexes))}
+	for j, i := range a.indexes {
 		few.readings[j], few.inCall[j] = a.readings[i], a.indexInCall(i)
 	}
-	return newAttempt(a.submission, few, firstIndexes(len(indexes)))
+	a.stock, a.indexes = few, firstIndexes(len(a.indexes))
 }
 
 // narrow sets the readings of an attempt that has not been sent.
@@ -161,7 +168,14 @@ func (r *route) sendWaiting() {
 	if r.fatal == nil && now.Sub(r.polledAt) < r.giveUpInterval() && r.pick(now, nil) == nil && r.own.pick(now, nil) == nil {
 		return
 	}
-	priority, send := func(a *attempt) int64 { return r.priority(now, a) }, func(a *attempt) bool { return r.trySend(now, a) }
+	priority := func(a *attempt) int64 { return r.priority(now, a) }
+	send := func(a *attempt) bool {
+		sent := r.trySend(now, a)
+		if !sent { // The rest of its call may have been settled while it waited.
+			a.shrinkStock()
+		}
+		return sent
+	}
 	// Priorities change only when a second is sealed.
 	if r.fatal != nil || r.liveFrom(now) != r.liveFrom(r.allSeenAt) || now.Sub(r.allSeenAt) >= r.giveUpInterval() {
 		r.allSeenAt = now

@@ -141,3 +141,17 @@ func TestABacklogIsSlowedForAStationsTroubleButNotForOneGroups(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAttemptThatWaitsLetsGoOfItsCallsSettledReadings(t *testing.T) {
+	s := idleRoute()
+	call := make([]Reading, 100)
+	call[70].Vehicle = 7
+	sub := &submission{statuses: make([]ReadingStatus, len(call)), open: len(call), settled: func([]ReadingStatus) {}, began: time.Now()}
+	a := newAttempt(sub, stock{readings: call}, []int32{70})
+	s.start(time.Now(), a)
+	s.release(sub, 99)
+	s.sendWaiting()
+	if len(a.readings) != 1 || a.readings[a.indexes[0]].Vehicle != 7 || a.status(a.indexes[0]) != &sub.statuses[70] {
+		t.Errorf("it keeps %d readings, and is for those at %v", len(a.readings), a.indexes)
+	}
+}
