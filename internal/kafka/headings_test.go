@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/schedule"
@@ -101,5 +102,21 @@ func TestASourceThatThinsHasTimeToLookBackInACityWithoutLateReadings(t *testing.
 	s.Stations.city.Schedule, s.Thinner.Every = schedule.New(500, 0, 0), 30*time.Second
 	if got := s.takeOverPatience(); got != longestLookBack {
 		t.Errorf("it has %v", got)
+	}
+}
+
+func TestAVehicleHasItsHeadingInAPartitionThatWasJustTakenOver(t *testing.T) {
+	known.Bug(t, "partitions-that-are-read-out-of-step-lose-headings")
+	at := func(second int32) reading.Reading { // eastwards at about 22 m/s
+		r := stands(int64(second))
+		r.Position.X, r.Speed = 2000*second, 2200
+		return r
+	}
+	s := newSource()
+	if got := s.lastOf(&s.live, at(0), at(2), at(4), at(6)); got.Heading() == reading.NoHeading {
+		t.Skip("the source's own partition gives no heading")
+	}
+	if got := s.lastOf(&s.live, at(1), at(3)); got.Heading() == reading.NoHeading {
+		t.Error("a reading in the dead source's partition has no heading")
 	}
 }
