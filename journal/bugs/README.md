@@ -196,6 +196,10 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Wrong answer
 
+- [Moving vehicles lose headings in partitions that are read out of step](partitions-that-are-read-out-of-step-lose-headings.md) **Open.**
+- [A past route ended at another street](a-past-route-ended-at-another-street.md)
+- [A restarted Kafka source that thinned did not finish its look back](a-look-back-did-not-finish.md)
+- [A roadside unit with a fast clock made J2735 messages count twice](a-fast-roadside-unit-counted-twice.md)
 - [Two thinners that see different readings keep one each](two-thinners-keep-different-readings.md) **Open.**
 - [A route may pass through a street that is open only for access](through-route-on-a-street-for-access-only.md) **Open.**
 - [Thinning depended on the order of readings, and on who saw them](thinning-depended-on-who-saw-a-reading.md)
@@ -698,6 +702,13 @@ Those that are not marked are fixed. The others are among the [known issues](../
 
 ## Other broken promises
 
+- [`apply` never agreed with a map whose ids were kept](apply-never-agreed-with-kept-ids.md)
+- [A batch that waited in the Go sender kept its whole call in memory](a-waiting-batch-kept-its-whole-call.md)
+- [A request held every map of its period](a-request-held-every-map-of-its-period.md)
+- [A remake needed all its maps at once](a-remake-needed-all-its-maps-at-once.md)
+- [A national datum stopped the gateway](a-national-datum-stopped-the-gateway.md)
+- [A Kafka export exited at its start if the dead broker's port was forwarded](a-kafka-export-did-not-wait-behind-a-forwarder.md)
+- [A damaged map was copied, and blocked its own mending](a-damaged-map-was-copied-and-blocked-its-mending.md)
 - [Each change of writer rebuilds the index of repeats, and the lead goes back too soon](a-change-of-writer-rebuilds-the-index.md) **Open.**
 - [A surge of late readings makes both mergers drop nearly every window at once](a-surge-drops-every-open-window-at-once.md) **Open.**
 - [A restarted merger counts a network's windows again from the stations](a-restarted-merger-counts-a-network-again.md) **Open.**
