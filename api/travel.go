@@ -70,10 +70,10 @@ type Reliability struct {
 // TravelTimes describes the estimates of some quarter hours. A figure is absent if too few have an estimate, or if it falls on one that was blocked.
 type TravelTimes struct {
 	QuarterHours int            `json:"quarter_hours" doc:"How many have an estimate."`
-	Without      map[string]int `json:"without,omitempty" doc:"How many have none, by the reason, or by doubt if readings may be missing. Blocked ones, and those with few readings beside a jam, count as the slowest in percentiles, and the others are left out."`
+	Without      map[string]int `json:"without,omitempty" doc:"How many have none, by the reason, or by doubt if readings may be missing. Blocked and mixed ones, and those with few readings beside a jam, count as the slowest in percentiles, and the others are left out."`
 
 	MeanS             *float64 `json:"mean_s,omitempty" doc:"Of those that have an estimate, and of the jammed ones by their measured speeds."`
-	MeanAtLeast       bool     `json:"mean_at_least,omitempty" doc:"Some were jammed and had no estimate, or were left out for a queue that may be another road's. So the mean, the delay and the travel time index may be too low."`
+	MeanAtLeast       bool     `json:"mean_at_least,omitempty" doc:"Some had a jam, which may be another road's, and no estimate. So the mean, the delay and the travel time index may be too low."`
 	DelayS            *float64 `json:"delay_s,omitempty" doc:"The mean less free_flow_s, or 0."`
 	P50S              *float64 `json:"p50_s,omitempty" doc:"The median of the quarter hours' estimates. It needs 20 of them."`
 	P80S              *float64 `json:"p80_s,omitempty" doc:"The 80th percentile of the quarter hours' estimates. It needs 20 of them."`

@@ -4622,7 +4622,7 @@ components:
             - boolean
             - "null"
         mean_at_least:
-          description: Some were jammed and had no estimate, or were left out for a queue that may be another road's. So the mean, the delay and the travel time index may be too low.
+          description: Some had a jam, which may be another road's, and no estimate. So the mean, the delay and the travel time index may be too low.
           type:
             - boolean
             - "null"
@@ -4679,7 +4679,7 @@ components:
           additionalProperties:
             format: int64
             type: integer
-          description: How many have none, by the reason, or by doubt if readings may be missing. Blocked ones, and those with few readings beside a jam, count as the slowest in percentiles, and the others are left out.
+          description: How many have none, by the reason, or by doubt if readings may be missing. Blocked and mixed ones, and those with few readings beside a jam, count as the slowest in percentiles, and the others are left out.
           type:
             - object
             - "null"
@@ -4719,7 +4719,7 @@ components:
             - number
             - "null"
         mean_at_least:
-          description: Some were jammed and had no estimate, or were left out for a queue that may be another road's. So the mean, the delay and the travel time index may be too low.
+          description: Some had a jam, which may be another road's, and no estimate. So the mean, the delay and the travel time index may be too low.
           type:
             - boolean
             - "null"
@@ -4767,7 +4767,7 @@ components:
           additionalProperties:
             format: int64
             type: integer
-          description: How many have none, by the reason, or by doubt if readings may be missing. Blocked ones, and those with few readings beside a jam, count as the slowest in percentiles, and the others are left out.
+          description: How many have none, by the reason, or by doubt if readings may be missing. Blocked and mixed ones, and those with few readings beside a jam, count as the slowest in percentiles, and the others are left out.
           type:
             - object
             - "null"

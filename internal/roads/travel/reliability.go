@@ -27,21 +27,22 @@ func IsWeekend(t time.Time) bool { return t.Weekday() == time.Saturday || t.Week
 // A Step is a route's travel time in one step of history.
 type Step struct {
 	api.TravelTime
-	// leastS is set if it has no estimate because of a jam: it is blocked, or too little is known of the rest of the route. It is what
-	// the route takes by the measured speeds, where traffic that stands is taken to creep.
+	// leastS is set if it has no estimate because of a jam: it is blocked, the jam may be another road's, or too little is known of the rest
+	// of the route. It is what the route takes by the measured speeds, where traffic that stands is taken to creep. Another road's
+	// possible queue and one vehicle's stop add nothing.
 	leastS float64
 }
 
 // Step is like Time, for a step that is to be summed up with others.
 func (route Route) Step(trafficOf func(leg int) Traffic) Step {
 	s := Step{TravelTime: route.Time(trafficOf)}
-	if s.Reason != api.TravelBlocked && s.Reason != api.TravelFewReadings {
+	seconds, jammed := 0.0, s.Reason == api.TravelBlocked || s.Reason == api.TravelMixed
+	if !jammed && s.Reason != api.TravelFewReadings {
 		return s
 	}
-	seconds, jammed := 0.0, s.Reason == api.TravelBlocked
 	for i, leg := range route {
 		mps := leg.Roads.FreeFlowMPS(leg.Segment)
-		if traffic := trafficOf(i); traffic.State == Measured {
+		if traffic := trafficOf(i); traffic.State == Measured && !leg.Roads.isOneStop(leg.Segment, &traffic) {
 			jammed, mps = jammed || traffic.isJam(mps), max(traffic.MeanMPS, creepMPS)
 		}
 		seconds += leg.metres() / mps
@@ -113,7 +114,7 @@ func summarize(times []Step) (s api.TravelTimes) {
 	}
 	mean := sum / float64(len(sorted))
 	freeFlowS /= float64(len(sorted))
-	s.MeanAtLeast = len(sorted) > s.QuarterHours || s.Without[api.TravelMixed] > 0
+	s.MeanAtLeast = len(sorted) > s.QuarterHours
 	s.MeanS, s.DelayS, s.TravelTimeIndex = new(inTenths(mean)), new(inTenths(max(mean-freeFlowS, 0))), new(inHundredths(mean/freeFlowS))
 	s.P50S, s.P80S, s.P95S = percentile(50), percentile(80), percentile(95)
 	if s.P95S != nil {

@@ -102,7 +102,7 @@ func (r Roads) whyNoTime(s roads.Segment, t *Traffic, jamMPS float64) string {
 		return api.TravelMixed
 	case t.State != Measured:
 		return ""
-	case r.isImpassable(s, t.MeanMPS) && t.Evidence.Thin:
+	case r.isOneStop(s, t):
 		return api.TravelFewReadings
 	case r.isImpassable(s, t.MeanMPS):
 		return api.TravelBlocked
@@ -124,6 +124,11 @@ func (r Roads) costsMuch(s roads.Segment, mps float64) bool {
 // isImpassable reports whether a speed is a jam in which the segment would take longer than blockedS.
 func (r Roads) isImpassable(s roads.Segment, mps float64) bool {
 	return mps < api.JamShare*r.FreeFlowMPS(s) && r.LengthM(s) > blockedS*mps
+}
+
+// isOneStop reports whether a segment seems impassable, but one vehicle's stop can explain that.
+func (r Roads) isOneStop(s roads.Segment, t *Traffic) bool {
+	return t.Evidence.Thin && r.isImpassable(s, t.MeanMPS)
 }
 
 // NeedsRecent reports whether a segment's earlier windows can matter, given its newest readings. They do only where traffic is slow, or has been.

@@ -128,3 +128,33 @@ func TestAJamBeyondWhichNobodyReportsStillCountsInTheIndices(t *testing.T) {
 		t.Errorf("the mean is %v s in %+v", *r.MeanS, r.TravelTimes)
 	}
 }
+
+// alternating returns the figures of a route over two streets that are free in every other quarter hour, and have some traffic in the rest.
+func alternating(t *testing.T, traffic ...Traffic) api.TravelTimes {
+	town := newTown(t)
+	route := Route{town.WholeLeg(town.eastbound("a")), town.WholeLeg(town.eastbound("b"))}
+	var steps []Step
+	for quarter := range 60 {
+		steps = append(steps, route.Step(func(leg int) Traffic { return []Traffic{dense(10), traffic[leg]}[quarter%2] }))
+	}
+	return route.Reliability(steps, time.UTC).TravelTimes
+}
+
+func TestAQueueThatMayBeAnotherRoadsGivesNoPercentilesOfAFreeRoad(t *testing.T) {
+	queue := dense(1)
+	queue.State = Mixed
+	if r := alternating(t, queue, dense(10)); r.P50S == nil || r.P80S != nil || r.P95S != nil || *r.MeanS > *r.P50S || !r.MeanAtLeast {
+		t.Errorf("the mean is %v s in %+v", *r.MeanS, r)
+	}
+	if got, want := *alternating(t, queue, dense(0)).MeanS, *alternating(t, Traffic{State: Empty}, dense(0)).MeanS; got != want {
+		t.Errorf("with a blockage beyond that queue the mean is %v s, and should be %v s", got, want)
+	}
+}
+
+func TestOneVehiclesStopDoesNotRaiseTheFloorOfTheMean(t *testing.T) {
+	parked := dense(0)
+	parked.Evidence.Thin = true
+	if got, want := *alternating(t, dense(2), parked).MeanS, *alternating(t, dense(2), Traffic{State: Empty}).MeanS; got != want {
+		t.Errorf("the mean is at least %v s, and without that vehicle %v s", got, want)
+	}
+}
