@@ -39,6 +39,18 @@ def test_a_batch_loses_the_rows_that_would_be_dropped_one_by_one(seed: int) -> N
         assert together.last_windows() == {query: position.last for query, position in apart.items()}
 
 
+def test_a_networks_stream_without_positions_goes_by_its_gateway_only_once_it_has_caught_up() -> None:
+    positions = _Positions()
+
+    def is_new(generation: int, end_ms: int) -> bool:
+        row = {"query": "roads", "generation": generation, "status": "ok", "end_ms": end_ms, "segment": "s", "network_version": "v", "rows_left": 0}
+        return positions.advance(pa.RecordBatch.from_pylist([row], WHOLE), False).num_rows == 1
+
+    assert [is_new(1, 4000), is_new(2, 3000)] == [True, True]
+    positions.begin_stream()
+    assert [is_new(3, 3000), is_new(3, 6000)] == [False, True]
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_each_segment_gets_each_window_once_wherever_a_stream_is_cut(seed: int) -> None:
     draw, segments = random.Random(seed), 5
