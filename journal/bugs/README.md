@@ -421,6 +421,8 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [An earlier cluster's bins counted readings from after their cut-off](earlier-bins-ignored-their-cut-off.md)
 - [By chance an import took every heading of north for none](an-import-took-north-for-none-by-chance.md)
 - [A jam beyond which nobody reported left the reliability indices](a-jam-beside-few-readings-left-the-indices.md)
+- [A queue that might be another road's left the reliability percentiles](a-mixed-queue-left-the-percentiles.md)
+- [One parked vehicle raised the floor of a route's mean](a-parked-vehicle-raised-the-floor.md)
 
 ## Crash
 
@@ -699,6 +701,7 @@ Those that are not marked are fixed. The others are among the [known issues](../
 - [A station that woke from a pause called good readings `early`](woken-station-called-readings-early.md)
 - [A token that repeated another's query was told that it was the owner](wrong-owner-of-a-repeated-query.md)
 - [A later network with the same name hid a deleted query's history](a-later-network-hid-a-deleted-querys-history.md)
+- [A new owner of the alerts names judged windows as missed](a-new-owner-names-judged-windows-as-missed.md) **Open.**
 
 ## Other broken promises
 

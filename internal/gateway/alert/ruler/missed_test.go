@@ -9,6 +9,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/lab/known"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -112,4 +113,18 @@ func TestAPlaceThatLostItsDataBeforeTheAlertThatItSharesHasThoseWindowsNamed(t *
 	lostMS := w.Millis()
 	w.Run(time.Minute)
 	w.expectNamed(w.expect("NoData firing", "Missed notice", "NoData resolved")[1], lostMS, lostMS+8000)
+}
+
+func TestANewOwnerNamesNoWindowsThatWereJudgedBeforeAChangeOfTheirQuery(t *testing.T) {
+	known.Bug(t, "a-new-owner-names-judged-windows-as-missed")
+	w := newWorld(t, "q")
+	w.startOwner()
+	w.addRule("jam", api.Rule{Query: "q"})
+	w.Run(7 * s)
+	w.changeAfterSilence(0)
+	w.Run(s)
+	w.hosts[0].Kill()
+	w.startOwner()
+	w.Run(time.Minute)
+	w.expect()
 }
