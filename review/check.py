@@ -53,6 +53,7 @@ PROMISES = {
 RECOVERY_MS = 8000  # after a fault has been undone, until times are normal again
 HISTORY_MS = 30_000
 NO_DATA_MS = 10_000  # until missing data is an alert
+HAND_OVER_MS = 5000  # how far ahead the last window of a changed query may lie
 NO_LEADER_MS = 15_000  # until the want of a leader is a notice
 
 
@@ -420,8 +421,8 @@ class Check:
             if notice["labels"]["alertname"] == "GridlineNoLeader":  # A gateway that is cut off cannot tell that from a lost leader.
                 self.hold("L2", all(self.faults_during(at, at + 2000) for at in range(start, start + NO_LEADER_MS, 1000)), notice)
             elif notice["labels"]["alertname"] == "GridlineMissed":
-                is_stormy = any(not fault["single"] for fault in self.faults_during(start, int(notice["annotations"]["until_ms"])))
-                self.hold("L2", is_stormy or any(self.interrupts_a_breach(rule, start) for (of, _), rule in rules.items() if of == name[0]), notice)
+                own = [rule for (of, _), rule in rules.items() if of == name[0]]
+                self.hold("L2", self.may_be_missed(own, start, int(notice["annotations"]["until_ms"]), line["at"]), notice)
             elif notice["labels"]["alertname"] == "GridlineNoData":
                 is_stormy = any(not fault["single"] for fault in self.faults_during(start, start + NO_DATA_MS))
                 self.hold("L2", is_stormy or self.has_only_refusals(name[1], start), notice)
@@ -463,6 +464,15 @@ class Check:
     def has_only_refusals(self, query: str, start: int) -> bool:
         """Once the load has stopped, the last resends may be refused for so long that an alarm for missing data is due."""
         return start > self.of["stop"][0]["at"] and all(any(map(is_no_data, self.watched[query, end])) for end in range(start, start + NO_DATA_MS + 1, 1000))
+
+    def may_be_missed(self, rules: list[dict], start: int, until: int, posted: int) -> bool:
+        """Whether a notice may name that time. It has passed, and either several nodes failed in it, or it runs from an interrupted breach to a window without data."""
+        if not start <= until <= posted + HAND_OVER_MS:
+            return False
+        if any(not fault["single"] for fault in self.faults_during(start, min(until, posted))):
+            return True
+        ends_without_data = any(is_no_data(answer) for rule in rules for answer in self.watched[rule["query"], until])
+        return ends_without_data and any(self.interrupts_a_breach(rule, start) for rule in rules)
 
     def interrupts_a_breach(self, rule: dict, start: int) -> bool:
         """Whether a window lacked data just after one that was a breach, so that the hold time began again."""

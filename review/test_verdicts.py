@@ -104,9 +104,17 @@ def notice(name: str, start: int, end: int | None = None) -> dict:
     return {"kind": "notice", "notice": {"labels": {"alertname": name, "rule": "r", "query": "a"}, "startsAt": stamp(start), **state}}
 
 
-def broken_alerts(windows: str, *notices: dict, stop: int | None = None) -> set[str]:
+def missed(start: int, until: int) -> dict:
+    """It is posted 10 s after END."""
+    line = notice("GridlineMissed", start) | {"at": END + 10_000}
+    line["notice"]["annotations"] = {"until_ms": str(END + 1000 * until)}
+    return line
+
+
+def broken_alerts(windows: str, *notices: dict, stop: int | None = None, hold_s: int = 0) -> set[str]:
     """The windows end at END and each second after. They are Breached, Clear, clear but Little observed, Empty, or empty with Refusals."""
-    lines = [{"kind": "put", "query": "a", "status": 201, "body": QUERY | {"area": AREA}}, {"kind": "rule", "rule": "r", "at": END - 3000, "body": RULE},
+    lines = [{"kind": "put", "query": "a", "status": 201, "body": QUERY | {"area": AREA}},
+             {"kind": "rule", "rule": "r", "at": END - 3000, "body": RULE | {"hold_s": hold_s}},
              {"kind": "stop", "at": END + 1000 * (stop or len(windows))}, *notices]
     for second, kind in enumerate(windows):
         end = END + 1000 * second
@@ -129,6 +137,15 @@ class Alerts(unittest.TestCase):
         self.assertEqual(broken_alerts("CBCLBC", self.FIRST, notice("GridlineSpeed", 1, 5)), {"L2"})
         self.assertEqual(broken_alerts("CBLLBC", self.FIRST, notice("GridlineSpeed", 1, 2)), {"L2"})
         self.assertEqual(broken_alerts("CCLLBC"), {"L2"})
+
+    def test_a_notice_ends_with_a_window_that_lacked_data(self) -> None:
+        for until, broken_promises in (3, set()), (4, {"L2"}), (1, {"L2"}):
+            self.assertEqual(broken_alerts("CBRRCC", missed(2, until), hold_s=2), broken_promises)
+
+    def test_no_fault_excuses_a_notice_that_came_before_it_or_names_the_future(self) -> None:
+        for began, until, broken_promises in (3, 9, set()), (3, 60, {"L2"}), (12, 13, {"L2"}):
+            storm = {"kind": "fault", "from": END + 1000 * began, "at": END + 20_000, "single": False}
+            self.assertEqual(broken_alerts("CCCCCC", storm, missed(2, until)), broken_promises)
 
     def test_missing_data_is_an_alarm_only_for_ten_seconds_of_refusals_after_the_load(self) -> None:
         alarm = notice("GridlineNoData", 2)
